@@ -347,16 +347,8 @@ def test_red_number_that_a_blue_one_replaces_is_deleted(gap):
         assert "color marks a deletion" in str(document["warnings"])
 
 
-@pytest.mark.parametrize(
-    "markup",
-    [
-        "<font size=18 color=red>7. Pets</font>",
-        "<font size=18 color=red>Early termination</font>",
-        "<font size=18 color=gray>Sale</font> <font size=18 color=blue>Lease</font>",
-        "<font color=gray>$500</font>",
-    ],
-)
-def test_colored_heading_or_amount_has_a_warning(markup):
+def test_replaced_heading_has_a_warning():
+    markup = "<font size=18 color=gray>Sale</font> <font size=18 color=blue>Lease</font>"
     page = build_page("", f"<p>{CLAUSE[0]}<p>{markup}")
     for document in (convert_paragraph(markup), convert(page)):
         assert "color marks a deletion" in str(document["warnings"])

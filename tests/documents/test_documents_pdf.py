@@ -239,9 +239,9 @@ def convert_paragraph(markup):
     ("markup", "expects_warning"),
     [
         ("Notice is <font color=red>30</font> <font color=blue>90</font> days.", True),
-        ("Tenant may <font color=green>not</font> sublet.", True),
+        ("Tenant may <font color=red>not</font> sublet.", True),
         ("<font color=red>No</font> Pets are allowed.", True),
-        ("<font color=gray>Tenant shall indemnify the Landlord.</font>", True),
+        ("<font color=gray>Tenant shall indemnify the Landlord.</font>", False),
         ("<font color=navy>4. Repairs.</font> Tenant repairs the roof.", False),
         ("<font color=red>CONFIDENTIAL</font>", False),
         ("Tenant: <font color=blue>Acme LLC</font>", False),

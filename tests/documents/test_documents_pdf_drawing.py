@@ -241,8 +241,10 @@ def test_line_numbers_are_left_out_and_row_numbers_stay():
     assert "6" in read_words(create_painter(["Rent is due on the first day."] * 6, 6))
 
 
-@pytest.mark.parametrize("colored_texts", [[("red", "$500")], [("gray", "SALE"), ("blue", "DEED")]])
-def test_colored_value_or_replaced_heading_gives_a_warning(colored_texts):
+@pytest.mark.parametrize(
+    "colored_texts", [[("red", "SALE"), ("green", "DEED")], [("gray", "SALE"), ("blue", "DEED")]]
+)
+def test_replaced_heading_gives_a_warning(colored_texts):
     def paint(canvas):
         draw_lines(canvas, CLAUSE)
         for index, (color, text) in enumerate(colored_texts):

@@ -24,16 +24,6 @@ bool IsSentence(std::string_view text) {
          std::string_view(".;,").contains(text.back());
 }
 
-bool HasDigit(std::string_view text) {
-  return text.find_first_of("0123456789") != std::string_view::npos;
-}
-
-bool IsAmount(std::string_view text) {
-  return HasDigit(text) &&
-         std::ranges::any_of(std::array{"$", "€", "£", "¥", "%"},
-                             [&](const char* sign) { return text.contains(sign); });
-}
-
 bool HasLowerCase(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char code) { return std::islower(code); });
 }
@@ -99,38 +89,35 @@ TextColor ClassifyHexColor(const char* digits) {
 
 bool HasUnexplainedColor(std::span<const ColoredText> texts) {
   std::vector<ColoredRun> runs = JoinRuns(texts);
-  std::map<TextColor, size_t> byte_counts;
-  for (const ColoredText& text : texts) byte_counts[text.color] += text.text.size();
-  for (ColoredText& run : runs) run.text = JoinLines(run.text);
+  ColoredText last_run;
+  for (ColoredText& run : runs) {
+    // A tab separates cells. A PDF also has one between an old and a new heading without a space.
+    const bool can_be_replacement = last_run.color != TextColor::kPlain &&
+                                    run.color != TextColor::kPlain &&
+                                    last_run.text.find_first_of("0123456789") == std::string::npos;
+    run.continues_line &= can_be_replacement || !last_run.text.ends_with('\t');
+    last_run = run;
+    run.text = JoinLines(run.text);
+    const bool has_word =
+        std::ranges::any_of(run.text, [](unsigned char code) { return std::isalnum(code); });
+    if (!has_word || IsAddress(run.text) || run.text.ends_with(':')) run.color = TextColor::kPlain;
+  }
+  bool has_red_sentence = false, has_inserted_sentence = false;
   for (size_t index = 1; index + 1 < runs.size(); ++index) {
     const ColoredText &previous = runs[index - 1], &run = runs[index], &next = runs[index + 1];
-    const bool is_body_color =
-        run.color != TextColor::kRed && byte_counts[run.color] >= byte_counts[TextColor::kPlain];
-    if (is_body_color || IsAddress(run.text) ||
-        std::ranges::none_of(run.text, [](unsigned char code) { return std::isalnum(code); })) {
-      continue;
-    }
     const bool is_red = run.color == TextColor::kRed;
+    const bool is_replaced = (is_red || run.color == TextColor::kGray) && next.continues_line &&
+                             next.color == TextColor::kOtherHue;
     const bool follows_prose = run.continues_line && HasLowerCase(previous.text) &&
-                               (is_red || !std::string_view(":.").contains(previous.text.back()));
-    const bool precedes_prose = next.continues_line && !run.text.ends_with(':') &&
-                                (is_red || HasLowerCase(next.text.substr(0, 1)));
-    // A replaced heading or value has its old and its new text side by side.
-    const bool precedes_color = next.continues_line && next.color != TextColor::kPlain &&
-                                !run.text.ends_with(':') && !IsAddress(next.text);
-    const bool is_replaced_value =
-        HasDigit(run.text) && (is_red || (next.continues_line && HasDigit(next.text.substr(0, 4))));
-    // A stamp, such as "DRAFT", or a heading of one word is red too, unless another color replaces
-    // it.
-    const bool is_red_phrase =
-        is_red && !run.text.ends_with(':') &&
-        ((HasLowerCase(run.text) && run.text.contains(' ')) || next.color == TextColor::kOtherHue);
-    const bool is_gray_amount = run.color == TextColor::kGray && IsAmount(run.text);
-    if (is_red_phrase || is_gray_amount || follows_prose || precedes_prose || precedes_color ||
-        is_replaced_value || IsSentence(run.text))
-      return true;
+                               !std::string_view(":.").contains(previous.text.back());
+    const bool precedes_prose =
+        next.continues_line && HasLowerCase(next.text) && !run.text.ends_with('.');
+    if (is_replaced || (is_red && (follows_prose || precedes_prose))) return true;
+    if (run.color == TextColor::kPlain || !IsSentence(run.text)) continue;
+    has_red_sentence |= is_red;
+    has_inserted_sentence |= run.color == TextColor::kOtherHue;
   }
-  return false;
+  return has_red_sentence && has_inserted_sentence;
 }
 
 ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {

@@ -27,9 +27,9 @@ struct ColoredText {
   bool continues_line = false;  // It directly follows the previous text.
 };
 
-// Returns whether color sets off a sentence, a part of a line, red words, a gray amount or a
-// replacement, as opposed to a heading, a label or a filled-in value. The caller passes links and
-// marked changes as plain.
+// Returns whether `texts` have the colors of a redline: red words within a sentence, red or gray
+// text directly before another hue, or both a red sentence and one of another hue. The caller
+// passes links and marked changes as plain.
 bool HasUnexplainedColor(std::span<const ColoredText> texts);
 
 // The marks by the index of a ColoredText.

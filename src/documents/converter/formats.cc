@@ -1,6 +1,7 @@
 #include "documents/converter/formats.h"
 
 #include <algorithm>
+#include <array>
 
 #include "documents/converter/html/html_source.h"
 #include "documents/converter/mail/mail_source.h"
@@ -89,12 +90,16 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::str
   return document;
 }
 
+bool IsPicture(std::string_view bytes) {
+  return std::ranges::any_of(
+      std::array{"\xFF\xD8\xFF"sv, "\x89PNG"sv, "II*\0"sv, "MM\0*"sv},
+      [&](std::string_view signature) { return bytes.starts_with(signature); });
+}
+
 Result<Document> RunReader(std::string_view bytes, const std::string& text_encoding) {
   if (bytes.starts_with("\xD0\xCF\x11\xE0\xA1\xB1\x1A\xE1")) return ExtractCompoundFileText(bytes);
   if (bytes.starts_with("{\\rtf")) return ExtractOfficeText(bytes, "rtf");
-  for (const std::string_view signature : {"\xFF\xD8\xFF"sv, "\x89PNG"sv, "II*\0"sv, "MM\0*"sv}) {
-    if (bytes.starts_with(signature)) return ExtractImageText(bytes);
-  }
+  if (IsPicture(bytes)) return ExtractImageText(bytes);
   if (bytes.starts_with("PK\x03\x04")) {
     // The first entry of an OpenDocument file is its media type, uncompressed.
     return bytes.substr(0, 128).contains("application/vnd.oasis.opendocument.text")
@@ -141,6 +146,7 @@ std::string ExtractNestedFile(Document& parent, std::string_view name, std::stri
   const std::string label = fmt::format("\"{:.{}}\"", JoinLines(name), kMaxNameLength);
   Result<Document> nested = ExtractText(bytes, text_encoding);
   if (!nested) {
+    if (IsPicture(bytes) && IsSmallPicture(bytes)) return {};
     AddWarning(parent, fmt::format("Answers do not cover {}. {}", label, nested.error().message));
     return {};
   }

@@ -15,7 +15,8 @@ namespace seqsplit {
 Result<Document> ExtractText(std::string_view bytes, const std::string& text_encoding);
 
 // Returns the text of the file `name` that `parent` contains, and adds its warnings to `parent`. If
-// the file cannot be read, returns an empty string and adds a warning with the cause.
+// the file cannot be read, returns an empty string and adds a warning with the cause, except for a
+// small picture.
 std::string ExtractNestedFile(Document& parent, std::string_view name, std::string_view bytes,
                               const std::string& text_encoding = "UTF-8");
 
@@ -32,6 +33,9 @@ void RenderDocumentMarks(Document& document);
 Result<Document> ExtractPdfText(std::string_view bytes);
 Result<Document> ExtractDocxText(std::string_view bytes);
 Result<Document> ExtractImageText(std::string_view bytes);
+
+// Returns whether `bytes`, a JPEG, PNG or TIFF file, has the size of a logo.
+bool IsSmallPicture(std::string_view bytes);
 
 bool IsMail(std::string_view bytes);
 

@@ -1,6 +1,8 @@
 #include "documents/converter/merged_cells.h"
 
 #include <algorithm>
+#include <ranges>
+#include <regex>
 #include <string_view>
 #include <utility>
 
@@ -47,26 +49,32 @@ std::string MergedCellText::TakeCopy(size_t row_index) {
 
 bool HasAmbiguousEmptyCell(const TableCells& table) {
   const auto& rows = table.rows;
-  // A list of definitions has two columns and long texts, and a signature block has no two complete
-  // rows.
-  const auto is_complete = [](const std::vector<std::string>& row) {
-    return std::none_of(row.begin() + 1, row.end(), [](const auto& cell) { return cell.empty(); });
-  };
+  // A list of definitions has two columns and long texts.
   const auto has_value = [](const std::vector<std::string>& row) {
     return row[1].size() <= kMaxValueBytes;
   };
   if (rows.size() < 3 || rows[0].size() < 2 ||
-      (rows[0].size() == 2 && 3 * std::ranges::count_if(rows, has_value) < 2 * std::ssize(rows)) ||
-      std::ranges::count_if(rows, is_complete) < 2)
+      (rows[0].size() == 2 && 3 * std::ranges::count_if(rows, has_value) < 2 * std::ssize(rows)))
     return false;
-  for (size_t column = 0; column < rows[0].size(); ++column) {
-    const auto is_empty = [&](const auto& row) { return row[column].empty(); };
-    // The first column needs no heading.
-    if (std::any_of(rows.begin() + (column == 0), rows.end(), is_empty) &&
-        !HasCheckMarks(table, column))
-      return true;
+  // Addresses and fields that are only aligned have no row of headings. The first column needs
+  // none.
+  if (std::count(rows[0].begin() + 1, rows[0].end(), "") > 0) return false;
+  static const std::regex kTotal("total|balance", std::regex::icase);
+  int complete_count = 0, ambiguous_count = 0;
+  for (const std::vector<std::string>& row : rows | std::views::drop(1)) {
+    const size_t empty_count = std::ranges::count(row, "");
+    complete_count += empty_count == 0;
+    // A subheading, the rest of a wrapped cell and a total are merged with nothing.
+    if ((row.size() > 2 && empty_count + 1 == row.size()) ||
+        std::ranges::any_of(row, [](const std::string& text) {
+          return text.size() <= kMaxValueBytes && std::regex_search(text, kTotal);
+        }))
+      continue;
+    ambiguous_count += std::ranges::any_of(
+        std::views::iota(size_t{0}, row.size()),
+        [&](size_t column) { return row[column].empty() && !HasCheckMarks(table, column); });
   }
-  return false;
+  return complete_count > 0 && ambiguous_count > 0;
 }
 
 bool ContinueMergedCells(const TableCells& previous, TableCells& table) {

@@ -3,6 +3,7 @@
 #include <allheaders.h>
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 
 #include "documents/converter/formats.h"
@@ -12,8 +13,7 @@
 namespace seqsplit {
 namespace {
 
-// 2.5 inches. Narrower pictures are logos and signatures, for which OCR is not worth its time.
-constexpr int kMinOcrWidthEmu = 2'286'000;
+constexpr double kEmuPerPoint = 12'700;
 
 std::string ReportUnreadObject(Document& document, std::string_view name) {
   AddWarning(document, fmt::format("Answers do not cover the embedded object \"{:.100}\". Save the "
@@ -68,17 +68,26 @@ std::string CropPicture(pugi::xml_node picture, const std::string& bytes) {
   return {reinterpret_cast<const char*>(data), size};
 }
 
+// Returns whether `picture` is in a header, a footer or the first paragraph.
+bool IsInLetterhead(pugi::xml_node picture) {
+  return FindAncestor(picture, "hdr") || FindAncestor(picture, "ftr") ||
+         FindAncestor(picture, "p") == FindAncestor(picture, "body").first_child();
+}
+
 }  // namespace
 
 std::optional<std::string> ExtractDocxObject(const DocxPackage& package, pugi::xml_node element,
                                              Document& document) {
   const std::string_view name = element.name();
-  const auto extract_file = [&](const char* attribute, std::string_view label) {
+  const auto extract_file = [&](const char* attribute, std::string_view label,
+                                bool can_be_decoration = false) {
     const std::filesystem::path path = package.GetTargetPath(element, attribute);
     const Result<std::string> bytes = package.ReadEntry(path);
     if (!bytes || bytes->empty()) return ReportUnreadObject(document, label);
+    const size_t warning_count = document.warnings.size();
     std::string text =
         ExtractNestedFile(document, path.filename().string(), CropPicture(element, *bytes));
+    if (text.empty() && can_be_decoration) document.warnings.resize(warning_count);
     std::erase(text, kPageBreak);
     return text.empty() ? FormatAnnotation("not read", label) : "\n" + RemoveMarks(text) + "\n";
   };
@@ -100,10 +109,12 @@ std::optional<std::string> ExtractDocxObject(const DocxPackage& package, pugi::x
   if (name != "blip" && name != "imagedata") return std::nullopt;
   if (FindAncestor(element, "object")) return "";  // The preview of an object.
   const pugi::xml_node extent = FindAncestor(element, "drawing").first_child().child("extent");
-  if (extent.attribute("cx").as_int(kMinOcrWidthEmu) >= kMinOcrWidthEmu) {
-    return extract_file(name == "blip" ? "embed" : "id", "picture");
-  }
-  AddWarning(document, "Answers do not cover small pictures, such as logos and signatures.");
+  const double width = extent.attribute("cx").as_double(HUGE_VAL) / kEmuPerPoint;
+  const bool is_small = width < kMinLargePictureWidth;
+  if (is_small && IsInLetterhead(element)) return FormatAnnotation("not read", "picture");
+  if (!is_small || (width > kMaxIconPictureSide && ReserveSmallPictureOcr()))
+    return extract_file(name == "blip" ? "embed" : "id", "picture", is_small);
+  AddWarning(document, fmt::format("{}.", kSmallPictureWarning));
   return FormatAnnotation("not read", "picture");
 }
 

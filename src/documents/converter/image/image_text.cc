@@ -2,6 +2,7 @@
 
 #include <allheaders.h>
 
+#include <atomic>
 #include <cmath>
 #include <numeric>
 
@@ -12,6 +13,7 @@
 namespace seqsplit {
 namespace {
 
+constexpr size_t kSignatureBytes = 12;  // Leptonica reads this many.
 constexpr double kPageWidthInches = 8.5;
 constexpr double kScreenPixelsPerInch = 96;
 
@@ -57,10 +59,18 @@ bool IsTiffTruncated(std::string_view bytes, int page_count) {
 
 }  // namespace
 
+bool IsSmallPicture(std::string_view bytes) {
+  constexpr int64_t kMaxPixelCount = 100'000;
+  int width = 0, height = 0;
+  return bytes.size() >= kSignatureBytes &&
+         pixReadHeaderMem(reinterpret_cast<const l_uint8*>(bytes.data()), bytes.size(), nullptr,
+                          &width, &height, nullptr, nullptr, nullptr) == 0 &&
+         int64_t{width} * height <= kMaxPixelCount;
+}
+
 Result<Document> ExtractImageText(std::string_view bytes) {
   const auto* data = reinterpret_cast<const l_uint8*>(bytes.data());
   const bool is_tiff = bytes.starts_with("II") || bytes.starts_with("MM");
-  constexpr size_t kSignatureBytes = 12;  // Leptonica reads this many.
   if (bytes.size() < kSignatureBytes || pixReadHeaderMem(data, bytes.size(), nullptr, nullptr,
                                                          nullptr, nullptr, nullptr, nullptr) != 0) {
     return MakeError(ErrorCode::kDataCorrupt, "The image is damaged or incomplete.");
@@ -71,9 +81,12 @@ Result<Document> ExtractImageText(std::string_view bytes) {
                                                        fclose);
     tiffGetCount(stream.get(), &page_count);
   }
+  std::atomic<bool> has_damaged_page = false;
   const auto load_image = [&](int index) {
-    return NormalizeImage(Image(is_tiff ? pixReadMemTiff(data, bytes.size(), index)
-                                        : pixReadMem(data, bytes.size())));
+    Image image = NormalizeImage(Image(is_tiff ? pixReadMemTiff(data, bytes.size(), index)
+                                               : pixReadMem(data, bytes.size())));
+    if (!image) has_damaged_page = true;
+    return image;
   };
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<OcrPage> recognized_pages,
                             RecognizePages(page_count, load_image));
@@ -91,6 +104,10 @@ Result<Document> ExtractImageText(std::string_view bytes) {
     pages[index].push_back(std::move(recognized_pages[index].content));
   document.text = FormatPages(std::move(pages), document);
   RenderDocumentMarks(document);
+  if (document.text.empty() && !has_damaged_page)
+    return MakeError(ErrorCode::kDataCorrupt, "OCR found no legible text in the picture.");
+  if (document.text.empty())
+    return MakeError(ErrorCode::kDataCorrupt, "The image is damaged or incomplete.");
   return document;
 }
 

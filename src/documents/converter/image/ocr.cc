@@ -190,6 +190,15 @@ OcrPage RecognizeImage(tesseract::TessBaseAPI& engine, const Image& image) {
   return best.is_legible ? std::move(best.page) : OcrPage();
 }
 
+// Returns whether `words` are a few without a number, as those of a logo are.
+bool CanBeLogo(const std::vector<Word>& words) {
+  constexpr size_t kMaxLogoWordCount = 6;
+  return !words.empty() && words.size() <= kMaxLogoWordCount &&
+         std::ranges::all_of(words, [](const Word& word) {
+           return word.text.find_first_of("0123456789") == std::string::npos;
+         });
+}
+
 }  // namespace
 
 void ImageDeleter::operator()(Pix* image) const { pixDestroy(&image); }
@@ -199,6 +208,12 @@ void SetOcrProgressCallback(std::function<void(const OcrProgress&)> callback) {
 }
 
 void ReportPageProgress(const OcrProgress& progress) { progress_callback(progress); }
+
+bool ReserveSmallPictureOcr() {
+  constexpr int kMaxSmallPictureCount = 10;
+  static int picture_count = 0;
+  return ++picture_count <= kMaxSmallPictureCount;
+}
 
 int CountAvailableCpus() {
   cpu_set_t cpus{};
@@ -251,7 +266,10 @@ void AddOcrWarnings(Document& document, const std::vector<OcrPage>& pages,
                     const std::vector<int>& page_numbers) {
   std::vector<int> recognized, uncertain, illegible;
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (pages[index].is_blank) continue;
+    const OcrPage& page = pages[index];
+    if (page.is_blank || (page.can_be_decoration && page.content.words.empty()) ||
+        (CanBeLogo(page.content.words) && (page.can_be_decoration || !page.is_uncertain)))
+      continue;
     (pages[index].content.words.empty() ? illegible : recognized).push_back(page_numbers[index]);
     if (pages[index].is_uncertain) uncertain.push_back(page_numbers[index]);
   }

@@ -13,6 +13,12 @@ namespace seqsplit {
 
 inline constexpr int kOcrPixelsPerInch = 300;
 inline constexpr double kMaxOcrPixelCount = 18e6;  // A3 at kOcrPixelsPerInch.
+// In points. A narrower picture can be a logo, a signature or a stamp, and is no scan.
+inline constexpr double kMinLargePictureWidth = 180;
+// In points. A picture of at most this width and height can be a check box or a tick.
+inline constexpr double kMaxIconPictureSide = 24;
+inline constexpr std::string_view kSmallPictureWarning =
+    "Answers do not cover small pictures within the text, such as check marks";
 
 struct ImageDeleter {
   void operator()(Pix* image) const;
@@ -24,6 +30,7 @@ struct OcrPage {
   bool is_rotated = false;    // `content` is turned by a multiple of 90 degrees from the image.
   bool is_uncertain = false;  // Words were skipped, or many have low confidence.
   bool is_blank = false;
+  bool can_be_decoration = false;  // Set by the caller if the lack of text needs no warning.
 };
 
 // `callback` gets the totals of this process, from one thread at a time.
@@ -33,6 +40,10 @@ void SetOcrProgressCallback(std::function<void(const OcrProgress&)> callback);
 void ReportPageProgress(const OcrProgress& progress);
 
 int CountAvailableCpus();
+
+// Counts a small picture, or a page with some, that can have text. Returns false once this process
+// has had so many that OCR is not worth its time. The caller then gives kSmallPictureWarning.
+bool ReserveSmallPictureOcr();
 
 // Runs Tesseract on `page_count` images, on several threads. `load_image` must be thread-safe, and
 // returns the 8-bit gray image with that index and its resolution, or null. Fails with

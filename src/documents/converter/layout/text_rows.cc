@@ -270,7 +270,11 @@ bool IsListLabel(const std::string& text) {
 
 void MarkStruckWords(PageContent& content) {
   const RuleIndex rules(content.rules);
-  for (Word& word : content.words) word.is_deleted |= rules.HasRule(word, 0.52, 0.15);
+  for (Word& word : content.words) {
+    // OCR reads the rest of a line in a chart as a dash or an equals sign.
+    word.is_deleted |= rules.HasRule(word, 0.52, 0.15) &&
+                       std::ranges::any_of(ConvertToUtf32(word.text), u_isalnum);
+  }
 }
 
 void MarkInsertedWords(PageContent& content) {

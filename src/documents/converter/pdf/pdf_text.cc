@@ -25,8 +25,6 @@ namespace {
 
 // A scan often has some real text on each page, such as a signing service's stamp.
 constexpr size_t kMaxStampGlyphCount = 300;
-// 2.5 inches. Narrower pictures are logos and signatures, for which OCR is not worth its time.
-constexpr double kMinOcrWidth = 180;
 constexpr double kMinLegibleHeight = 6;
 constexpr int kMinOutlineSegmentCount = 150;  // About ten letters.
 // Each thread parses the file again, and holds two bitmaps and a decoded picture.
@@ -95,6 +93,8 @@ class PageReader {
 struct OcrRequest {
   int page_number;
   std::set<int> font_ids;  // Of the text that needs OCR.
+  bool can_be_decoration;  // See OcrPage.
+  bool has_outline_text;
 };
 
 // Renders a page without the text that is known already.
@@ -145,23 +145,43 @@ Image RenderPage(std::string_view bytes, const OcrRequest& request) {
   return image;
 }
 
-enum class PictureSize : uint8_t { kNone, kSmall, kLarge };
+struct PagePictures {
+  bool has_large = false;
+  bool has_small = false;  // In the body of the page, where it can be a stamp or a pasted amount.
+  bool has_icon = false;   // In a line of text, where it can be a check mark.
+};
 
-// On a page of text, a picture that an earlier page had is a letterhead, and does not count.
-PictureSize ClassifyPictures(const PdfDrawing& drawing, std::set<int>& seen_image_ids) {
-  PictureSize size = PictureSize::kNone;
+// On a page of text, a picture that an earlier page had is a letterhead, as is a small one near the
+// top or the bottom. Those do not count.
+PagePictures ClassifyPictures(const PdfDrawing& drawing, std::set<int>& seen_image_ids) {
+  constexpr double kHeaderShare = 0.2, kFooterShare = 0.1;
+  PagePictures pictures;
   double total_area = 0;  // A scanner can store a page as many strips or tiles.
   for (const auto& [id, box] : drawing.images) {
     if (id >= 0 && !seen_image_ids.insert(id).second && drawing.glyphs.size() > kMaxStampGlyphCount)
       continue;
     total_area += box.GetArea();
     const auto [shorter_side, longer_side] = std::minmax({box.GetWidth(), box.GetHeight()});
-    if (shorter_side >= kMinLegibleHeight) {
-      size =
-          std::max(size, longer_side >= kMinOcrWidth ? PictureSize::kLarge : PictureSize::kSmall);
+    if (shorter_side < kMinLegibleHeight) continue;
+    const double y_share = box.GetCenterY() / drawing.page_box.bottom;
+    const bool is_in_body = y_share > kHeaderShare && y_share < 1 - kFooterShare;
+    const auto is_in_line = [&](const PdfGlyph& glyph) {
+      return glyph.y > box.top && glyph.y < box.bottom + glyph.font_size / 2 &&
+             box.GetHeight() < 2 * glyph.font_size &&
+             (is_in_body || std::abs(box.left - glyph.x) < 2 * glyph.font_size) &&
+             glyph.text != U" ";
+    };
+    if (longer_side >= kMinLargePictureWidth) {
+      pictures.has_large = true;
+    } else if (longer_side > kMaxIconPictureSide) {
+      pictures.has_small =
+          pictures.has_small || is_in_body || std::ranges::any_of(drawing.glyphs, is_in_line);
+    } else {
+      pictures.has_icon = pictures.has_icon || std::ranges::any_of(drawing.glyphs, is_in_line);
     }
   }
-  return total_area > kMinOcrWidth * kMinOcrWidth ? PictureSize::kLarge : size;
+  pictures.has_large |= total_area > kMinLargePictureWidth * kMinLargePictureWidth;
+  return pictures;
 }
 
 void MergeRecognizedText(std::vector<PageContent>& contents, OcrPage recognized) {
@@ -185,7 +205,17 @@ void AppendEmbeddedFile(Document& document, FileSpec& file) {
     for (int byte = stream->getChar(); byte != EOF; byte = stream->getChar())
       bytes += static_cast<char>(byte);
   }
-  AppendAttachment(document, DecodePdfString(file.getFileName()), bytes);
+  const std::string name = DecodePdfString(file.getFileName());
+  // Factur-X, ZUGFeRD and XRechnung embed the printed invoice again, at ten times its tokens.
+  constexpr size_t kMaxRootOffset = 16'384;
+  const std::string_view prefix = std::string_view(bytes).substr(0, kMaxRootOffset);
+  if (document.text.size() > kMaxStampGlyphCount &&
+      (prefix.contains(":CrossIndustryInvoice") || prefix.contains(":CrossIndustryDocument") ||
+       prefix.contains(":ubl:schema:xsd:Invoice-2"))) {
+    document.text += "\n" + FormatAnnotation("not read", name) + "\n";
+    return;
+  }
+  AppendAttachment(document, name, bytes);
 }
 
 void AppendEmbeddedFiles(Document& document, PDFDoc& pdf) {
@@ -265,27 +295,39 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
       for (const auto& [index, mark] : FindReplacedNumbers(texts))
         content.words[index].text = RenderMarks(MarkText(mark, content.words[index].text));
     }
-    const PictureSize pictures =
-        drawing.has_ocr_layer ? PictureSize::kNone : ClassifyPictures(drawing, seen_image_ids);
+    const PagePictures pictures =
+        drawing.has_ocr_layer ? PagePictures() : ClassifyPictures(drawing, seen_image_ids);
     const bool has_outline_text =
         drawing.outline_segment_count >= kMinOutlineSegmentCount &&
         (seen_outline_sizes.insert(drawing.outline_segment_count).second ||
          drawing.glyphs.size() <= kMaxStampGlyphCount);
     if (drawing.has_drawn_lettering && drawing.outline_segment_count < kMinOutlineSegmentCount)
       add_warning("Answers do not cover a large drawing, such as a watermark, on these pages");
-    if (pictures == PictureSize::kLarge || has_outline_text || !drawing.unmapped_font_ids.empty()) {
-      requests.push_back({number, drawing.unmapped_font_ids});
+    const bool can_be_decoration =
+        !pictures.has_large && drawing.unmapped_font_ids.empty() && !pages[number - 1].empty();
+    const bool needs_ocr = pictures.has_large || has_outline_text ||
+                           !drawing.unmapped_font_ids.empty() ||
+                           (pictures.has_small && ReserveSmallPictureOcr());
+    if (needs_ocr) {
+      requests.push_back({number, drawing.unmapped_font_ids, can_be_decoration, has_outline_text});
       ocr_page_numbers.push_back(number);
     } else if (pages[number - 1].empty()) {
       add_warning("These pages have no text");
-    } else if (pictures == PictureSize::kSmall || drawing.has_unread_icon) {
-      add_warning(
-          "Answers do not cover small pictures, such as logos and signatures, on these pages");
     }
+    if ((pictures.has_small && !needs_ocr) || pictures.has_icon ||
+        (drawing.has_unread_icon && !has_outline_text))
+      add_warning(fmt::format("{}, on these pages", kSmallPictureWarning));
   }
   const auto render_page = [&](int index) { return RenderPage(bytes, requests[index]); };
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<OcrPage> recognized_pages,
                             RecognizePages(static_cast<int>(requests.size()), render_page));
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const OcrRequest& request = requests[index];
+    OcrPage& page = recognized_pages[index];
+    // The result for a signature is noise.
+    if (request.can_be_decoration && !request.has_outline_text && page.is_uncertain) page = {};
+    page.can_be_decoration = request.can_be_decoration;
+  }
   Document document;
   AddOcrWarnings(document, recognized_pages, ocr_page_numbers);
   for (size_t index = 0; index < requests.size(); ++index) {

@@ -27,7 +27,7 @@ Result<HttpClientReply> SendRequest(const ClusterEndpoints& endpoints, const std
        .url = url + request.path,
        .api_key = endpoints.api_key,
        .body = request.body.is_null()
-                   ? ""
+                   ? request.binary_body
                    : request.body.dump(-1, ' ', false, json::error_handler_t::replace),
        .ca_file = endpoints.ca_file,
        .should_continue = [&](std::chrono::milliseconds silence) {

@@ -37,6 +37,7 @@ struct JsonRequest {
   std::string path;
   nlohmann::json body;  // Null for none.
   std::chrono::milliseconds timeout = std::chrono::seconds(15);
+  std::string binary_body;  // Sent if `body` is null.
 };
 
 // Sends `request` to the first URL whose node is available, and returns the body of its reply.

@@ -20,9 +20,10 @@ Status PrintList(const ClusterEndpoints& endpoints, const std::string& path) {
   for (const json& item : list.value("data", json::array())) {
     const bool is_revoked = item.contains("key_id") && item["key_id"].is_null();
     const json group = item.value("group", json());
-    fmt::print("{:<22}{:<9}{:?}{}\n", item.value("id", ""),
+    fmt::print("{:<22}{:<9}{:?}{}{}\n", item.value("id", ""),
                is_revoked ? "revoked" : item.value("role", ""), item.value("name", ""),
-               group.is_string() ? fmt::format(" in group {:?}", group.get<std::string>()) : "");
+               group.is_string() ? fmt::format(" in group {:?}", group.get<std::string>()) : "",
+               item.value("is_disabled", false) ? " (disabled until `keys confirm`)" : "");
   }
   return {};
 }
@@ -72,8 +73,41 @@ Status RotateKey(const ClusterEndpoints& endpoints, const std::string& id, json 
   return IssueKey(endpoints, format_path(id), body);
 }
 
+// Each of `selectors` is a key's ID, a person's ID or a name. Without any, every key is confirmed.
+Status ConfirmKeys(const ClusterEndpoints& endpoints, const std::vector<std::string>& selectors) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json list, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
+  const json keys = list.value("data", json::array());
+  const auto is_match = [](const json& key, const std::string& selector) {
+    return key.value("id", "") == selector || key.value("person_id", "") == selector ||
+           key.value("name", "") == selector;
+  };
+  for (const std::string& selector : selectors) {
+    const auto match_count =
+        std::ranges::count_if(keys, [&](const json& key) { return is_match(key, selector); });
+    if (match_count == 1) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} keys have the ID or name {:?}, so none was confirmed; `seqsplit keys "
+                     "list` shows the IDs",
+                     match_count, selector);
+  }
+  json body = {{"ids", json::array()}};
+  std::string output;
+  for (const json& key : keys) {
+    const bool is_selected =
+        selectors.empty() ||
+        std::ranges::any_of(selectors, std::bind_front(is_match, std::cref(key)));
+    if (!is_selected || !key.value("is_disabled", false)) continue;
+    body["ids"].push_back(key.value("id", ""));
+    output += fmt::format("Confirmed {} of {:?}.\n", key.value("id", ""), key.value("name", ""));
+  }
+  SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"POST", "/v1/admin/confirmed_keys", body}));
+  fmt::print("{}", output.empty() ? "None of these keys is disabled.\n" : output);
+  return {};
+}
+
 struct KeyOptions {
   std::string id;
+  std::vector<std::string> selectors;
   json body = json::object();
 };
 
@@ -103,9 +137,15 @@ CommandAction DefineKeys(CLI::App& parser) {
   add_field(rotate, "--group", "The person's new group, or \"\" for none; default: unchanged");
   CLI::App* revoke = parser.add_subcommand("revoke", "Revoke a key for good; its records stay");
   revoke->add_option("id", options->id, "The ID that `keys list` shows")->required();
+  CLI::App* confirm =
+      parser.add_subcommand("confirm", "Enable keys that a restore or a merge added")
+          ->require_option(1);
+  confirm->add_option("keys", options->selectors, "IDs or names from `keys list`");
+  confirm->add_flag("--all")->description("Every disabled key")->disable_flag_override();
   return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
     if (list->parsed()) return PrintList(endpoints, "/v1/admin/keys");
     if (create->parsed()) return IssueKey(endpoints, "/v1/admin/keys", options->body);
+    if (confirm->parsed()) return ConfirmKeys(endpoints, options->selectors);
     if (rotate->parsed()) return RotateKey(endpoints, options->id, options->body);
     const std::string path = "/v1/admin/keys/" + EscapePathSegment(options->id);
     SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"DELETE", path}));
@@ -132,7 +172,7 @@ CommandAction DefinePeople(CLI::App& parser) {
   });
 }
 
-const CommandRegistration kKeysCommand({"keys", "List, create, rotate and revoke API keys",
+const CommandRegistration kKeysCommand({"keys", "List, create, rotate, revoke and confirm API keys",
                                         DefineKeys});
 const CommandRegistration kPeopleCommand({"people", "List people, and purge a person's records",
                                           DefinePeople});

@@ -17,6 +17,7 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "base/posix_file.h"
+#include "cli/cluster_restore.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
 #include "cli/model_dialog.h"
@@ -237,12 +238,17 @@ void ChooseModel(CLI::App& parser, const NodeOptions& options) {
   }
 }
 
-Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
+Status InitializeCluster(CLI::App& parser, NodeOptions& options,
+                         const RestoreOptions& restore_options) {
   if (options.config_file.empty()) options.config_file = GetDefaultConfigFile();
   SetMachineDefaults(parser, options);
   SEQSPLIT_RETURN_IF_ERROR(CheckServiceAccess(options));
   SEQSPLIT_RETURN_IF_ERROR(PrepareCacheDirectory(options));
   const fs::path& directory = options.settings.data_directory;
+  std::optional<ClusterRestore> restore;
+  if (!restore_options.paths.empty()) restore.emplace(restore_options, directory);
+  SEQSPLIT_RETURN_IF_ERROR(restore ? restore->CheckDestinationIsUnused(options.config_file)
+                                   : CheckNoInterruptedRestore(directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
   if (fs::exists(options.config_file) || state_file->GetState().members_size() > 0) {
@@ -253,7 +259,17 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the first machine of a cluster cannot be --lend-only");
   }
-  if (parser.count("--selection-floor") == 0) ChooseModel(parser, options);
+  if (restore) {
+    SEQSPLIT_RETURN_IF_ERROR(restore->ReadInputs());
+    if (const SourceDescription* source = restore->FindModelSource();
+        source != nullptr && parser.count("--model") == 0) {
+      SEQSPLIT_RETURN_IF_ERROR(CheckRestoredModelExists(*source));
+      SetOptionUnlessGiven(parser, "--model", source->model_name);
+      SetOptionUnlessGiven(parser, "--weight-bits", fmt::to_string(source->weight_bit_count));
+    }
+  }
+  const bool proposes_settings = !restore && parser.count("--selection-floor") == 0;
+  if (proposes_settings) ChooseModel(parser, options);
   SetOptionUnlessGiven(parser, "--initial-api-key-file", directory / "admin.key");
   SEQSPLIT_RETURN_IF_ERROR(
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
@@ -266,6 +282,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeAssets assets,
                             PrepareNodeAssets(settings_without_certificate, *state_file));
   SEQSPLIT_RETURN_IF_ERROR(EncodeSampleConversation(assets.model->tokenizer));
+  if (restore) SEQSPLIT_RETURN_IF_ERROR(restore->RestoreAuthority(directory));
   if (!fs::exists(CertificateFiles(directory).authority_key)) {
     SEQSPLIT_RETURN_IF_ERROR(CreateAuthority(settings));
   }
@@ -274,10 +291,17 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options) {
   if (const auto agreement = FindWeightAgreement(assets.model->config.shape)) {
     fmt::print("{}\n\n", DescribeWeightAgreement(FormatWeightAgreement(*agreement)));
   }
-  SEQSPLIT_RETURN_IF_ERROR(CreateCluster(directory, settings.node_id, settings.machine_id));
+  if (restore) {
+    SEQSPLIT_RETURN_IF_ERROR(restore->RestoreStore({settings.node_id, settings.machine_id, api_key},
+                                                   options.setting_texts,
+                                                   assets.model->config.shape, directory));
+  } else {
+    SEQSPLIT_RETURN_IF_ERROR(CreateCluster(directory, settings.node_id, settings.machine_id));
+  }
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
+  if (restore) SEQSPLIT_RETURN_IF_ERROR(restore->FinishRestore());
   SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
-  if (parser.count("--selection-floor") == 0) {
+  if (proposes_settings) {
     PrintDeadlineProposals(assets.model->config.shape, settings.thread_count, GetDeadline(parser));
   }
   fmt::print(
@@ -341,7 +365,9 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
 CommandAction DefineInit(CLI::App& parser) {
   const auto options = std::make_shared<NodeOptions>();
   options->AddOptions(parser);
-  return [options, &parser] { return InitializeCluster(parser, *options); };
+  const auto restore_options = std::make_shared<RestoreOptions>();
+  restore_options->AddOptions(parser, "--restore");
+  return [=, &parser] { return InitializeCluster(parser, *options, *restore_options); };
 }
 
 CommandAction DefineJoin(CLI::App& parser) {

@@ -92,7 +92,8 @@ std::string FormatTomlFile(const CLI::App& parser) {
   std::string text = "# The options of `seqsplit serve`. Restart the node after an edit.\n";
   for (const CLI::Option* option : parser.get_options()) {
     std::string key = option->get_single_name();
-    if (option->get_positional() || key == "help" || key == "config") continue;
+    if (option->get_positional() || !option->get_configurable() || key == "help" || key == "config")
+      continue;
     std::ranges::replace(key, '-', '_');
     std::vector<std::string> values = option->results();
     const bool is_list = option->get_expected_max() > 1;

@@ -16,6 +16,7 @@
 #include "base/resource_limits.h"
 #include "base/signals.h"
 #include "cli/cluster_client.h"
+#include "cli/cluster_restore.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
@@ -30,6 +31,8 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
+constexpr const char* kRestoreFileName = "restore.json";
+
 struct UpOptions {
   ModelOptions model;
   int node_count = 3;
@@ -38,6 +41,9 @@ struct UpOptions {
   int64_t memory_budget_mb = 0;
   SettingTexts setting_texts;
   std::vector<std::string> serve_arguments;
+  RestoreOptions restore;
+  bool has_model_option = false;
+  bool has_weight_bits_option = false;
 };
 
 struct LocalNode {
@@ -269,12 +275,67 @@ void StopNodes(const std::vector<LocalNode>& nodes) {
   }
 }
 
+// Returns an empty object unless `--restore` created the cluster.
+json ReadRestoreFile(const UpOptions& options) {
+  const json description =
+      json::parse(ReadFile(options.data_directory / kRestoreFileName).value_or(""), nullptr,
+                  /*allow_exceptions=*/false);
+  return description.is_object() ? description : json::object();
+}
+
+// Creates the first node's store, unless an earlier start has done so from the same inputs. The
+// file kRestoreFileName identifies those, and names their model.
+Status RestoreCluster(UpOptions options) {
+  ClusterRestore restore(options.restore, options.data_directory);
+  const fs::path path = options.data_directory / kRestoreFileName;
+  json description = ReadRestoreFile(options);
+  const std::string input_versions = DescribeInputVersions(options.restore);
+  if (description.value("inputs", "") == input_versions &&
+      CheckNoInterruptedRestore(options.data_directory)) {
+    fmt::print(stderr, "{} has already been restored from these inputs.\n",
+               options.data_directory.string());
+    return {};
+  }
+  SEQSPLIT_RETURN_IF_ERROR(restore.CheckDestinationIsUnused(/*config_file=*/{}));
+  SEQSPLIT_RETURN_IF_ERROR(restore.ReadInputs());
+  if (const SourceDescription* source = restore.FindModelSource();
+      source != nullptr && !options.has_model_option) {
+    SEQSPLIT_RETURN_IF_ERROR(CheckRestoredModelExists(*source));
+    options.model.name = source->model_name;
+    if (!options.has_weight_bits_option) options.model.weight_bit_count = source->weight_bit_count;
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const ModelShape shape,
+                            ReadModelShape(options.model.name, options.model.GetLoadOptions()));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const std::string api_key,
+      LoadOrGenerateCredential(options.data_directory / "admin.key", GenerateApiKey));
+  const std::string id = FormatNodeId(0);
+  SEQSPLIT_RETURN_IF_ERROR(CreatePrivateDirectory(options.data_directory / id));
+  SEQSPLIT_RETURN_IF_ERROR(restore.RestoreAuthority(options.data_directory / id));
+  SEQSPLIT_RETURN_IF_ERROR(restore.RestoreStore({id, id, api_key}, options.setting_texts, shape,
+                                                options.data_directory / id));
+  description = {{"inputs", input_versions},
+                 {"model", options.model.name},
+                 {"weight_bits", options.model.weight_bit_count}};
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, description.dump()));
+  return restore.FinishRestore();
+}
+
 Status RunCluster(UpOptions options) {
   options.data_directory = fs::absolute(options.data_directory).lexically_normal();
   if (fs::exists(options.model.name)) options.model.name = fs::absolute(options.model.name);
   SEQSPLIT_ASSIGN_OR_RETURN(const DirectoryLock lock,
                             DirectoryLock::Acquire(options.data_directory));
   const fs::path cluster_file = options.data_directory / "cluster.json";
+  SEQSPLIT_RETURN_IF_ERROR(options.restore.paths.empty()
+                               ? CheckNoInterruptedRestore(options.data_directory)
+                               : RestoreCluster(options));
+  if (const json restored = ReadRestoreFile(options); !options.has_model_option) {
+    options.model.name = restored.value("model", options.model.name);
+    if (!options.has_weight_bits_option)
+      options.model.weight_bit_count =
+          restored.value("weight_bits", options.model.weight_bit_count);
+  }
   fs::remove(cluster_file);
   SEQSPLIT_RETURN_IF_ERROR(
       LoadOrGenerateCredential(options.data_directory / "secret", GenerateClusterSecret));
@@ -336,6 +397,7 @@ CommandAction DefineUp(CLI::App& parser) {
       .add_option("--memory-budget-mb", options->memory_budget_mb,
                   "MiB for keys and values, shared by the nodes; default: half of the memory")
       ->check(CLI::Range(256, 1 << 30));
+  options->restore.AddOptions(parser, "--restore");
   const size_t own_option_count = parser.get_options().size();
   AddSettingOptions(parser, options->setting_texts);
   for (const char* name : {"--balancing", "--encoder", "--log-level"}) {
@@ -353,6 +415,8 @@ CommandAction DefineUp(CLI::App& parser) {
     if (parser.count("--threads") == 0) {
       options->model.thread_count = std::max(1, CountAvailableProcessors() / options->node_count);
     }
+    options->has_model_option = parser.count("--model") > 0;
+    options->has_weight_bits_option = parser.count("--weight-bits") > 0;
     return RunCluster(*options);
   };
 }

@@ -171,10 +171,17 @@ struct RetainRecordCall {
 // Makes this node stop reporting the records that it has found to be lost. Event: ChangeApplied.
 struct AcceptRecordLossCall {};
 
+struct MergeRequest;
+
+// Applies one batch of an archive or a stopped store; see merge/merge_calls.h. Event: BatchMerged.
+struct MergeCall {
+  std::shared_ptr<const MergeRequest> request;
+};
+
 using ClientCall =
     std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
                  ListRecordsCall, WriteRegistryCall, ChangeRegistryCall, ReadRegistryCall,
-                 ReadStatusCall, PauseFlexCall, RetainRecordCall, AcceptRecordLossCall>;
+                 ReadStatusCall, PauseFlexCall, RetainRecordCall, AcceptRecordLossCall, MergeCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 
@@ -235,6 +242,13 @@ struct ChangeApplied {
   std::vector<WriteRegistryCall> writes;  // Those that a ChangeRegistryCall applied.
 };
 
+// Counts records of the batch. The cluster already had the others.
+struct BatchMerged {
+  int written_count = 0;
+  int erased_count = 0;    // They are deleted or expired.
+  int conflict_count = 0;  // The cluster keeps its own copy, which has different tokens.
+};
+
 struct RegistryRead {
   RegistryEntries entries;
 };
@@ -260,9 +274,9 @@ struct CallFailed {
   Duration suggested_deadline{0};  // Set with kDeadlineUnreachable.
 };
 
-using ClientEvent =
-    std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced, PrefillCompleted,
-                 RecordRead, RecordsListed, ChangeApplied, RegistryRead, StatusRead, CallFailed>;
+using ClientEvent = std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced,
+                                 PrefillCompleted, RecordRead, RecordsListed, ChangeApplied,
+                                 RegistryRead, StatusRead, BatchMerged, CallFailed>;
 
 // Returns whether `event` is the last one of its call.
 inline bool IsFinalEvent(const ClientEvent& event) {

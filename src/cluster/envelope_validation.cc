@@ -66,6 +66,8 @@ bool HasValuesInRange(const Message& message, const FieldDescriptor* field) {
   }
 }
 
+}  // namespace
+
 Status ValidateMessage(const Message& message, const ModelShape& model) {
   const auto& reflection = *message.GetReflection();
   std::vector<const FieldDescriptor*> fields;
@@ -86,8 +88,6 @@ Status ValidateMessage(const Message& message, const ModelShape& model) {
   if (HasConsistentFields(message, model)) return {};
   return MakeError(ErrorCode::kInvalidArgument, "a {} is malformed", message.GetTypeName());
 }
-
-}  // namespace
 
 Status ValidateEnvelope(const wire::Envelope& envelope, const ModelShape& model) {
   return ValidateMessage(envelope, model);

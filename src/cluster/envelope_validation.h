@@ -10,5 +10,7 @@ namespace seqsplit {
 // overflow, and that every range, span and plan is well formed. So an int32 field must never be
 // negative. Fails with kInvalidArgument, naming the field. Thread-safe.
 Status ValidateEnvelope(const wire::Envelope& envelope, const ModelShape& model);
+// The same for any message whose parts are sent to peers.
+Status ValidateMessage(const google::protobuf::Message& message, const ModelShape& model);
 
 }  // namespace seqsplit

@@ -8,6 +8,7 @@
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/merge/merge_calls.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
 #include "cluster/replication/key_announcer.h"
@@ -45,7 +46,8 @@ struct Replication::Components {
         open_records(context, sync, lease),
         key_resolver(context, lease, replica),
         background_monitor(context, replica, open_records),
-        calls({context, sync, lease}, open_records) {
+        calls({context, sync, lease}, open_records),
+        merge_calls({context, sync, lease}) {
     if (!context.storage_set.GetMembers().empty())
       MergeInitialEntries(settings.initial_registry_entries);
     if (!settings.has_seed) reconfiguration.ClaimFounderRole();
@@ -94,6 +96,7 @@ struct Replication::Components {
     if (evaluated_sequence != context.store.GetStatus().sequence()) UpdateLease();
     reconfiguration.Poll();
     calls.Poll();
+    merge_calls.Poll();
     ApplyDeletions();
     responder.Poll();
     confirmed_reads.Poll();
@@ -122,6 +125,7 @@ struct Replication::Components {
   KeyResolver key_resolver;
   BackgroundMonitor background_monitor;
   RecordCalls calls;
+  MergeCalls merge_calls;
   std::vector<std::string> new_purges;
   uint64_t evaluated_sequence =
       0;  // Of the status, and so the configuration, that the lease assumes.
@@ -281,6 +285,8 @@ void Replication::HandleCall(CallId call_id, const ClientCall& call) {
   const auto* read = std::get_if<ReadRegistryCall>(&call);
   if (read != nullptr && read->requires_confirmation) {
     components_->confirmed_reads.Start(call_id, read->key_prefix);
+  } else if (const auto* merge = std::get_if<MergeCall>(&call)) {
+    components_->merge_calls.Start(call_id, *merge);
   } else {
     components_->calls.Start(call_id, call);
   }
@@ -291,6 +297,7 @@ void Replication::CloseCall(CallId call_id) {
   components_->retainer.Close(call_id);
   components_->confirmed_reads.Close(call_id);
   components_->calls.Close(call_id);
+  components_->merge_calls.Close(call_id);
 }
 
 std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntries(

@@ -196,6 +196,34 @@ Status CreateAuthority(const NodeSettings& settings) {
   return {};
 }
 
+Result<bool> ImportAuthority(std::vector<std::filesystem::path> source_directories,
+                             const std::filesystem::path& data_directory) {
+  for (const std::filesystem::path& directory : std::vector(source_directories)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto copies, ListAuthorityCopies(CertificateFiles(directory)));
+    std::ranges::copy(copies, std::back_inserter(source_directories));
+  }
+  std::string replaced_hashes;
+  for (const std::filesystem::path& directory : source_directories)
+    replaced_hashes += ReadFile(CertificateFiles(directory).replaced_authorities).value_or("");
+  std::optional<Authority> latest;
+  for (const std::filesystem::path& directory : source_directories) {
+    const Result<Authority> authority = ReadAuthority(CertificateFiles(directory));
+    if (!authority && authority.error().code != ErrorCode::kNotFound)
+      return std::unexpected(authority.error());
+    if (authority && IsKeyOfCertificate(*authority) &&
+        !replaced_hashes.contains(HashAuthority(authority->certificate)) &&
+        (!latest || latest->creation_unix_ns < authority->creation_unix_ns)) {
+      latest = *authority;
+    }
+  }
+  if (!latest) return false;
+  const CertificateFiles files(data_directory);
+  SEQSPLIT_RETURN_IF_ERROR(AddAuthorityHashes(files.replaced_authorities, replaced_hashes));
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(files.authority_certificate, latest->certificate));
+  SEQSPLIT_RETURN_IF_ERROR(WriteAuthority(files, *latest));
+  return true;
+}
+
 Status ReconcileAuthorityKeys(const CertificateFiles& files) {
   std::error_code ignored;
   // The listing comes first, because `create-ca` can write ca.key and then a copy meanwhile.

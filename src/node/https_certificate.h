@@ -32,6 +32,11 @@ struct CertificateFiles {
 // this node's URL and `settings.authority_names`.
 Status CreateAuthority(const NodeSettings& settings);
 
+// Copies the latest CA whose key is in one of `source_directories`, and that none of them knows as
+// replaced, to `data_directory`. Returns false if there is none.
+Result<bool> ImportAuthority(std::vector<std::filesystem::path> source_directories,
+                             const std::filesystem::path& data_directory);
+
 // Deletes the keys of replaced CAs, and keeps a copy of the current one for as long as ca.key
 // exists. If a backup has overwritten ca.key with a replaced key, it writes the current one again.
 Status ReconcileAuthorityKeys(const CertificateFiles& files);

@@ -10,6 +10,8 @@
 
 namespace seqsplit {
 
+inline constexpr const char* kVocabularyDirectoryName = "vocabularies";
+
 // Everything that configures one node. docs/operations.md describes each setting.
 struct NodeSettings {
   std::string node_id;
@@ -39,7 +41,9 @@ struct NodeSettings {
   // The argument of EncodeSettings, as JSON text. The registry's settings take precedence.
   std::string initial_settings_json = "{}";
 
-  std::filesystem::path GetVocabularyDirectory() const { return data_directory / "vocabularies"; }
+  std::filesystem::path GetVocabularyDirectory() const {
+    return data_directory / kVocabularyDirectoryName;
+  }
 };
 
 }  // namespace seqsplit

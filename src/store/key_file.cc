@@ -36,8 +36,7 @@ std::string RecordKey::Decrypt(std::string_view ciphertext) const {
   return plaintext;
 }
 
-Status KeyFile::Open(const std::string& path, std::string file_id,
-                     std::span<const wire::KeyReference> references) {
+Status KeyFile::ReadSlots(const std::string& path, std::string file_id) {
   file_id_ = std::move(file_id);
   if (!path.empty()) {
     SEQSPLIT_ASSIGN_OR_RETURN(PosixFile file, PosixFile::Open(path, O_RDWR | O_CREAT, 0600));
@@ -47,11 +46,22 @@ Status KeyFile::Open(const std::string& path, std::string file_id,
     SEQSPLIT_RETURN_IF_ERROR(file.ReadAt(0, std::as_writable_bytes(std::span(slots_))));
     file_.emplace(std::move(file));
   }
+  return {};
+}
+
+bool KeyFile::IsMissing(const wire::KeyReference& reference) const {
+  const uint32_t index = reference.slot_index();
+  return index >= slots_.size() || slots_[index].checksum != ComputeChecksum(index) ||
+         (!HasKey(reference) && slots_[index].generation <= reference.generation());
+}
+
+Status KeyFile::Open(const std::string& path, std::string file_id,
+                     std::span<const wire::KeyReference> references) {
+  SEQSPLIT_RETURN_IF_ERROR(ReadSlots(path, std::move(file_id)));
   std::vector<bool> is_referenced(slots_.size());
   for (const wire::KeyReference& reference : references) {
     const uint32_t index = reference.slot_index();
-    if (index >= slots_.size() || slots_[index].checksum != ComputeChecksum(index) ||
-        (!HasKey(reference) && slots_[index].generation <= reference.generation())) {
+    if (IsMissing(reference)) {
       return MakeError(ErrorCode::kDataCorrupt,
                        "{} lacks the key in slot {}: it is corrupt, or was not copied together "
                        "with its database",

@@ -35,6 +35,11 @@ class KeyFile {
   Status Open(const std::string& path, std::string file_id,
               std::span<const wire::KeyReference> references);
 
+  // The first step of Open, which erases nothing.
+  Status ReadSlots(const std::string& path, std::string file_id);
+  // True if the key is neither present nor was erased.
+  bool IsMissing(const wire::KeyReference& reference) const;
+
   // Replaces the keys with those of `source`. Requires that they are only in memory.
   void CopyFrom(const KeyFile& source);
 

@@ -10,11 +10,11 @@ int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view va
   return static_cast<int64_t>(XXH3_64bits_withSeed(value.data(), value.size(), seed));
 }
 
+}  // namespace
+
 bool HasValidChecksum(const DatabaseRow& row) {
   return row.GetInteger(2) == ComputeChecksum(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
 }
-
-}  // namespace
 
 Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message) {
   if (message.ParseFromArray(value.data(), static_cast<int>(value.size()))) return {};

@@ -14,6 +14,9 @@
 
 namespace seqsplit {
 
+// `row` starts with the columns of a RowTable.
+bool HasValidChecksum(const DatabaseRow& row);
+
 // Fails with kDataCorrupt.
 Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message);
 

@@ -286,6 +286,7 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "prefillPrompt": {"messages": [{"role": "user", "content": LEASE}]},
         "tokenizePrompt": {"text": "Hi"},
         "createKey": {"name": "Ada"},
+        "confirmKeys": {"ids": []},
         "changeSettings": {"retention_days": 30},
     }
     for path, operations in document["paths"].items():

@@ -1,4 +1,4 @@
-"""What a stopped node's files hold, and which files `restore` and `serve` refuse."""
+"""What a stopped node's files hold, and which files `init` and `serve` refuse."""
 
 import contextlib
 import os
@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import run_seqsplit, wait_until
+from records.test_majority import get_storage_status
 
 
 def test_stopping_node_first_receives_the_records_of_its_outage(start_cluster):
@@ -63,3 +64,19 @@ def test_refused_init_keeps_the_owner_of_a_state_file_that_it_migrates(create_ma
         os.chown(owned_path, 999, 999)
     assert "already set up" in run_seqsplit("init", *flags, check=False).stderr
     assert path.stat().st_uid == 999
+
+
+def test_store_that_failed_to_open_is_tried_again(start_cluster, tmp_path):
+    cluster = start_cluster()
+    node = cluster.nodes[2]
+    node.stop()
+    key_path = Path(node.data_dir, "records.db-keys")
+    key_path.rename(tmp_path / "keys")
+    key_path.symlink_to(tmp_path / "absent/keys")
+    cluster.start_node(node)
+    assert "records.db-keys" in get_storage_status(node)["storage_failure"]
+    node.complete_chat()
+
+    (tmp_path / "keys").replace(key_path)
+    wait_until(lambda: node.is_ready() and get_storage_status(node)["record_count"] == 1)
+    assert get_storage_status(node)["storage_duty"]

@@ -57,11 +57,15 @@ VocabularyArchive::VocabularyArchive(std::filesystem::path directory, const Toke
       current_id_(ComputeVocabularyId(current_file_)),
       current_decoder_(tokenizer) {}
 
+Status SaveVocabularyFile(const std::filesystem::path& directory, const std::string& contents) {
+  const std::filesystem::path path = directory / (ComputeVocabularyId(contents) + ".json");
+  if (ReadFile(path).value_or("") == contents) return {};
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory));
+  return WriteFileAtomically(path, contents);
+}
+
 Status VocabularyArchive::SaveCurrentVocabulary() const {
-  const std::filesystem::path path = directory_ / (current_id_ + ".json");
-  if (directory_.empty() || ReadFile(path).value_or("") == current_file_) return {};
-  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(directory_));
-  return WriteFileAtomically(path, current_file_);
+  return directory_.empty() ? Status() : SaveVocabularyFile(directory_, current_file_);
 }
 
 ApiResult<Tokenizer> VocabularyArchive::FindDecoder(const std::string& vocabulary_id) {

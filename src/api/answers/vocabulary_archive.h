@@ -12,6 +12,9 @@
 
 namespace seqsplit {
 
+// Writes the file of a VocabularyArchive to `directory`, unless it is there. Fails with kIoFailure.
+Status SaveVocabularyFile(const std::filesystem::path& directory, const std::string& contents);
+
 // The vocabulary of each model that the cluster has served. A record holds token IDs, so it needs
 // its own model's vocabulary to stay readable after the model is changed. VocabularyExchange copies
 // the files between the nodes. Thread-safe.

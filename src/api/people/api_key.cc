@@ -28,7 +28,8 @@ nlohmann::json FormatPrincipalJson(const Principal& principal) {
           {"role", kRoleNames[std::to_underlying(principal.role)]},
           {"admin", principal.role == Role::kAdmin},
           {"group", principal.group.empty() ? nlohmann::json() : nlohmann::json(principal.group)},
-          {"rotation_count", principal.rotation_count}};
+          {"rotation_count", principal.rotation_count},
+          {"is_disabled", principal.is_disabled}};
 }
 
 std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(kApiKeyByteCount)); }
@@ -50,6 +51,7 @@ std::string GetApiKeyId(std::string_view api_key_hash) {
 
 WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, Principal person) {
   person.key_id = GetApiKeyId(api_key_hash);
+  person.is_disabled = false;
   if (person.id.empty()) person.id = person.key_id;
   return {.key = GetApiKeyRegistryKey(api_key_hash), .value = FormatPrincipalJson(person).dump()};
 }
@@ -68,7 +70,8 @@ std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::
                             .role = *role,
                             .group = fields.Get<std::string>("group", ""),
                             .rotation_count = fields.Get("rotation_count", 0),
-                            .registry_key = registry_key};
+                            .registry_key = registry_key,
+                            .is_disabled = fields.Get("is_disabled", false)};
   return fields.GetStatus() ? std::optional(principal) : std::nullopt;
 }
 

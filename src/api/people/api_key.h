@@ -13,6 +13,9 @@ namespace seqsplit {
 
 inline constexpr std::string_view kApiKeyRegistryPrefix = "api_key/";
 
+// The name of a person whom `initial_api_key_file` creates.
+inline constexpr const char* kInitialAdminName = "Administrator";
+
 enum class Role : uint8_t {
   kUser,
   kAdmin,
@@ -28,6 +31,7 @@ struct Principal {
   std::string group;       // People with the same non-empty group share cached context.
   int rotation_count = 0;  // The number of the person's rotations and revocations.
   std::string registry_key;
+  bool is_disabled = false;  // A restore or a merge added the key, and no admin has confirmed it.
 
   // Returns the value of ResponseHeader::cache_scope.
   std::string GetCacheScope() const { return group.empty() ? "" : "group/" + group; }
@@ -37,8 +41,8 @@ struct Principal {
 
 std::optional<Role> ParseRole(std::string_view name);
 
-// Returns {"id", "person_id", "name", "role", "admin", "group", "rotation_count"}. "id" is the
-// key's.
+// Returns {"id", "person_id", "name", "role", "admin", "group", "rotation_count", "is_disabled"}.
+// "id" is the key's.
 nlohmann::json FormatPrincipalJson(const Principal& principal);
 
 // Returns "sk-" and 192 random bits in hexadecimal.

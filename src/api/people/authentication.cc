@@ -26,6 +26,14 @@ ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
   return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
 }
 
+ApiResult<Principal> CheckKeyIsEnabled(const Principal& principal) {
+  if (!principal.is_disabled) return principal;
+  return MakeApiError(401, "key_not_confirmed",
+                      fmt::format("This API key was restored from a backup. It works again once an "
+                                  "administrator has run `seqsplit keys confirm {}`.",
+                                  principal.key_id));
+}
+
 Awaitable<ApiResult<RegistryRead>> ReadKeyEntry(ClusterService& cluster,
                                                 std::string_view api_key_hash,
                                                 bool requires_confirmation) {
@@ -41,7 +49,7 @@ Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_k
   if (!registry) co_return false;
   if (!registry->entries.empty()) co_return true;
   const ClientCall call =
-      BuildApiKeyEntry(api_key_hash, {.name = "Administrator", .role = Role::kAdmin});
+      BuildApiKeyEntry(api_key_hash, {.name = kInitialAdminName, .role = Role::kAdmin});
   const ApiResult<ChangeApplied> change = co_await CallCluster<ChangeApplied>(cluster, call);
   co_return change || change.error().status < 500;
 }
@@ -59,11 +67,13 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
                                co_await ReadKeyEntry(cluster, hash, requires_confirmation));
   const ApiResult<Principal> principal = FindPrincipal(registry);
-  if (!principal || principal->rotation_count == 0) co_return principal;
+  if (!principal) co_return principal;
+  if (principal->rotation_count == 0) co_return CheckKeyIsEnabled(*principal);
   const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(*principal)};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
                                co_await CallCluster<RegistryRead>(cluster, call));
-  co_return IsKeySuperseded(*principal, current_key.entries) ? FindPrincipal({}) : principal;
+  co_return IsKeySuperseded(*principal, current_key.entries) ? FindPrincipal({})
+                                                             : CheckKeyIsEnabled(*principal);
 }
 
 RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string& authorization)

@@ -3,18 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cluster/current_key.h"
 
 namespace seqsplit {
 namespace {
-
-// Followed by a key's ID. The value is the key's former entry, or empty once its person is purged.
-constexpr std::string_view kRevokedKeyPrefix = "revoked_key/";
-
-std::string GetRevokedRegistryKey(const Principal& key) {
-  return std::string(kRevokedKeyPrefix) + key.key_id;
-}
 
 std::string GetNextKeyRegistryKey(const std::string& person_id) { return "next_key/" + person_id; }
 
@@ -31,18 +25,24 @@ Status CheckKeyCount(const RegistryReader& read_registry) {
 
 Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person& revoked_person) {
   const auto is_admin = [](const Person& person) {
-    return person.HasValidKey() && person.keys.back().role == Role::kAdmin;
+    return person.HasValidKey() && !person.HasDisabledKey() &&
+           person.keys.back().role == Role::kAdmin;
   };
   if (!is_admin(revoked_person) || std::ranges::count_if(people, is_admin) > 1) return {};
   return MakeError(ErrorCode::kInvalidArgument, "{}", kLastAdminKeyMessage);
 }
 
-RegistryChange RevokeKey(const Principal& key) {
+RegistryChange RevokeKey(Principal key) {
+  key.is_disabled = false;
   return {.writes = {{.key = key.registry_key},
                      {GetRevokedRegistryKey(key), FormatPrincipalJson(key).dump()}}};
 }
 
 }  // namespace
+
+std::string GetRevokedRegistryKey(const Principal& key) {
+  return std::string(kRevokedKeyPrefix) + key.key_id;
+}
 
 std::string GetCurrentKeyRegistryKey(const Principal& key) {
   return FormatCurrentKeyRegistryKey(key.id);
@@ -72,7 +72,10 @@ std::vector<Person> ListPeople(const RegistryReader& read_registry) {
   }
   std::vector<Person> people;
   for (auto& [id, person] : people_by_id) {
-    std::ranges::stable_sort(person.keys, {}, &Principal::rotation_count);
+    // A merge can add revoked keys with a greater rotation_count than the valid one's.
+    std::ranges::stable_sort(person.keys, {}, [](const Principal& key) {
+      return std::pair(key.registry_key.starts_with(kApiKeyRegistryPrefix), key.rotation_count);
+    });
     people.push_back(std::move(person));
   }
   std::ranges::stable_sort(people, {},
@@ -124,6 +127,20 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
   if (rotation.group) new_key.group = *rotation.group;
   change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(rotation.api_key_hash)});
   change.writes.push_back(BuildApiKeyEntry(rotation.api_key_hash, std::move(new_key)));
+  return change;
+}
+
+Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
+                                            const std::vector<std::string>& key_ids) {
+  std::set<std::string> remaining_ids(key_ids.begin(), key_ids.end());
+  RegistryChange change;
+  for (const Person& person : ListPeople(read_registry)) {
+    Principal key = person.keys.back();
+    if (!person.HasValidKey() || remaining_ids.erase(key.key_id) == 0) continue;
+    if (std::exchange(key.is_disabled, false))
+      change.writes.push_back({key.registry_key, FormatPrincipalJson(key).dump()});
+  }
+  if (!remaining_ids.empty()) return MakeUnknownKeyError();
   return change;
 }
 

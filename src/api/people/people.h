@@ -15,10 +15,16 @@ inline constexpr size_t kMaxKeyCount = 10'000;
 inline constexpr std::string_view kLastAdminKeyMessage =
     "This is the only admin key. Create another before you revoke it.";
 
+// Followed by a key's ID. The value is the key's former entry, or empty once its person is purged.
+inline constexpr std::string_view kRevokedKeyPrefix = "revoked_key/";
+
+std::string GetRevokedRegistryKey(const Principal& key);
+
 struct Person {
   std::vector<Principal> keys;  // Not empty. Oldest first; all but the last are revoked.
 
   bool HasValidKey() const { return keys.back().registry_key.starts_with(kApiKeyRegistryPrefix); }
+  bool HasDisabledKey() const { return HasValidKey() && keys.back().is_disabled; }
 };
 
 // Each rotation, revocation and purge writes the ID of the person's valid key, or nothing, under
@@ -51,6 +57,10 @@ struct KeyRotation {
 // arrival, or if the new key exists or is a supplied one other than the person's next key.
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                         const KeyRotation& rotation);
+
+// Enables the keys. Fails with kNotFound unless each ID is that of a person's valid key.
+Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
+                                            const std::vector<std::string>& key_ids);
 
 // Makes the key with `api_key_hash` the only one that the person can supply in a rotation.
 RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash);

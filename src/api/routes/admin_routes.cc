@@ -162,6 +162,23 @@ ApiResult<AdminChange> ParseNextKeyChange(const RequestContext& context) {
                      [api_key](const ChangeApplied&) { return json{{"api_key", api_key}}; }};
 }
 
+ApiResult<AdminChange> ParseKeyConfirmation(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  const json* ids = fields.GetJson("ids");
+  std::vector<std::string> key_ids;
+  if (ids != nullptr && ids->is_array() && std::ranges::all_of(*ids, &json::is_string)) {
+    ids->get_to(key_ids);
+  } else {
+    fields.RejectValue("ids", "an array of key IDs");
+  }
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  return AdminChange{[key_ids](const RegistryReader& read_registry) {
+                       return BuildKeyConfirmation(read_registry, key_ids);
+                     },
+                     [](const ChangeApplied&) { return json::object(); }};
+}
+
 ApiResult<AdminChange> ParseDeletion(decltype(&BuildKeyRevocation) build_deletion,
                                      const RequestContext& context) {
   return AdminChange{
@@ -230,6 +247,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
         {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)});
   };
   add_change("POST", "/v1/admin/keys", ParseKeyCreation);
+  add_change("POST", "/v1/admin/confirmed_keys", ParseKeyConfirmation);
   add_change("POST", "/v1/admin/next_key", ParseNextKeyChange);
   add_change("DELETE", "/v1/admin/keys/{id}", std::bind_front(ParseDeletion, BuildKeyRevocation));
   add_change("DELETE", "/v1/admin/people/{id}", std::bind_front(ParseDeletion, BuildPersonPurge));

@@ -198,6 +198,7 @@ std::vector<Route> BuildPromptRoutes();
 std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();
 std::vector<Route> BuildPageRoutes();
+std::vector<Route> BuildMergeRoutes();
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
 
 // Returns {"unreached_nodes": [...]} merged into `body`.

@@ -165,7 +165,7 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
-        BuildDocumentRoutes(), BuildStatusRoutes(), BuildPageRoutes(),
+        BuildDocumentRoutes(), BuildStatusRoutes(), BuildPageRoutes(), BuildMergeRoutes(),
         BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }

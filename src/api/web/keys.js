@@ -11,6 +11,7 @@ import {
   getElement,
 } from "./dom.js";
 
+const CONFIRMED_KEYS_PATH = "/v1/admin/confirmed_keys";
 const KEYS_PATH = "/v1/admin/keys";
 const NEXT_KEY_PATH = "/v1/admin/next_key";
 const PEOPLE_PATH = "/v1/admin/people";
@@ -53,11 +54,12 @@ async function applyChange(client, change) {
         ROLE_NAMES[person.role],
         person.group ?? "",
         person.key_id ?? "Revoked",
+        person.is_disabled ? createAction("Confirm", confirmKey) : "",
         createAction("New key", rotateKey),
         person.key_id ? createAction("Revoke", revokeKey) : createAction("Purge", purgePerson),
       ]);
     });
-    getElement("keys").replaceChildren(createTable(["Name", "Role", "Group", "Key", "", ""], rows));
+    getElement("keys").replaceChildren(createTable(["Name", "Role", "Group", "Key", "", "", ""], rows));
   } catch (error) {
     notices.append(createNotice("error", error.message));
   }
@@ -101,6 +103,12 @@ function createKeyNotice(text, key) {
   const code = createElement("code", {}, key.api_key);
   const copyButton = createCopyButton(() => key.api_key);
   return createNotice("info", text, code, copyButton);
+}
+
+async function confirmKey(client, person) {
+  if (!confirm(`The key of ${person.name} is from a backup. Enable it?`)) return [];
+  const reply = await client.sendChange("POST", CONFIRMED_KEYS_PATH, { ids: [person.key_id] });
+  return createUnreachedNotices(reply.unreached_nodes);
 }
 
 function revokeKey(client, person) {

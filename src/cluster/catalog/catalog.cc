@@ -36,8 +36,9 @@ std::pair<int64_t, int64_t> GetLogicalTime(const wire::CatalogEntry& entry) {
 auto GetPrecedence(const wire::CatalogEntry& entry) {
   const bool has_final_length =
       entry.kind() == wire::CatalogEntry::CANCELLATION && !entry.value().empty();
-  return std::tuple<bool, std::pair<int64_t, int64_t>, const std::string&>(
-      entry.is_tombstone() || has_final_length, GetLogicalTime(entry), entry.value());
+  return std::tuple<bool, int64_t, std::pair<int64_t, int64_t>, const std::string&>(
+      entry.is_tombstone() || has_final_length, GetSettingVersionLimit(entry),
+      GetLogicalTime(entry), entry.value());
 }
 
 }  // namespace
@@ -55,12 +56,24 @@ bool HasSecret(const wire::CatalogEntry& entry) {
          (entry.key().starts_with(kRemovalKeyPrefix) || entry.key().starts_with(kSecretKeyPrefix));
 }
 
+void NormalizeStoredEntry(wire::CatalogEntry& entry) {
+  // Release 0.2.1 stored an unlimited period as this value, which ValidateEnvelope rejects.
+  if (entry.retention_ms() == kNoExpiryTimeMs) entry.set_retention_ms(0);
+}
+
+std::optional<int> ParseFinalLength(const wire::CatalogEntry& marker) {
+  const std::string& value = marker.value();
+  if (value.empty()) return std::nullopt;
+  int token_count = 0;
+  std::from_chars(value.data(), value.data() + value.size(), token_count);
+  return std::max(token_count, 0);
+}
+
 Catalog::Catalog(LocalStore& store, ClusterClock& clock,
                  const std::vector<wire::CatalogEntry>& stored_entries)
     : store_(store), clock_(clock) {
   for (wire::CatalogEntry entry : stored_entries) {
-    // Release 0.2.1 stored an unlimited period as this value, which ValidateEnvelope rejects.
-    if (entry.retention_ms() == kNoExpiryTimeMs) entry.set_retention_ms(0);
+    NormalizeStoredEntry(entry);
     Insert(entry);
   }
 }
@@ -162,11 +175,7 @@ bool Catalog::IsCancelled(const std::string& response_id) const {
 
 std::optional<int> Catalog::FindFinalLength(const std::string& response_id) const {
   const wire::CatalogEntry* marker = Find(wire::CatalogEntry::CANCELLATION, response_id);
-  if (marker == nullptr || marker->value().empty()) return std::nullopt;
-  int token_count = 0;
-  std::from_chars(marker->value().data(), marker->value().data() + marker->value().size(),
-                  token_count);
-  return std::max(token_count, 0);
+  return marker == nullptr ? std::nullopt : ParseFinalLength(*marker);
 }
 
 void Catalog::AppendMarkers(const std::string& response_id, Entries& output) const {

@@ -18,6 +18,11 @@ std::optional<NodeId> ParseRemovedNode(const wire::CatalogEntry& entry);
 // True if the value of `entry` contains a cluster secret.
 bool HasSecret(const wire::CatalogEntry& entry);
 
+// Converts an entry that an earlier release stored.
+void NormalizeStoredEntry(wire::CatalogEntry& entry);
+// Returns the token count of a cancellation marker, if it has one.
+std::optional<int> ParseFinalLength(const wire::CatalogEntry& marker);
+
 // The registry, and the deletion, cancellation and purge markers. Every node holds all
 // of them. Merging is commutative and idempotent: a tombstone or a final length wins, then the
 // greater version, then the greater value. Entries are hashed into buckets, so that two nodes find

@@ -72,9 +72,13 @@ std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::st
 
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record) {
   const auto find_marker = [&](uint64_t hash) {
-    return find_entry(wire::CatalogEntry::DELETION,
-                      FormatConversationKey(record.principal(), hash));
+    const wire::CatalogEntry* marker =
+        find_entry(wire::CatalogEntry::DELETION, FormatConversationKey(record.principal(), hash));
+    const bool applies =
+        marker != nullptr && record.created_setting_version() < GetSettingVersionLimit(*marker);
+    return applies ? marker : nullptr;
   };
+  if (find_marker(kAllRecordsHash) != nullptr) return true;
   uint64_t scope = 0;
   if (record.conversation_hash() != 0) {
     if (find_marker(record.conversation_hash()) != nullptr) return true;

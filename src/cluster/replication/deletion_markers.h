@@ -31,6 +31,8 @@ using EntryFinder =
 // those with a conversation but no `metadata.turn_index`.
 inline constexpr uint64_t kProgramConversationsHash = 2;
 inline constexpr uint64_t kLegacyGenerationId = 4;  // Of the records without a generation ID.
+// Its marker covers every record of a person. Only a merge writes one; see BuildMergedEntries.
+inline constexpr uint64_t kAllRecordsHash = 16;
 
 // The results of these functions are stored, so the functions never change.
 constexpr uint64_t MakeGenerationId(uint64_t random_bits) { return (random_bits << 4) | 8; }
@@ -44,6 +46,10 @@ std::string FormatKeyDeletionKey(const wire::RecordMetadata& record);
 // Both return the arguments of the Format function, or nothing if `key` is not one of its results.
 std::optional<std::pair<std::string, uint64_t>> ParseConversationKey(const std::string& key);
 std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::string& key);
+
+inline int64_t GetSettingVersionLimit(const wire::CatalogEntry& entry) {
+  return entry.has_setting_version_limit() ? entry.setting_version_limit() : INT64_MAX;
+}
 
 // True if the deletion of its conversation, or a bulk deletion, covers `record`.
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record);

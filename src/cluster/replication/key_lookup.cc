@@ -7,11 +7,13 @@ namespace seqsplit {
 namespace {
 
 // Of two records without votes, the earlier was not delivered, or the retry would have found it.
-// Cluster time is used because the nodes' wall clocks can differ.
+// Cluster time is used because the nodes' wall clocks can differ. After a merge, an earlier
+// cluster's response to the key can be decided too, and has the lower setting version.
 auto ComputeRank(const wire::ListedRecord& record) {
   const wire::KeyVote& vote = record.metadata().key_vote();
-  return std::tuple(vote.is_decided(), vote.accepted_ballot(),
-                    record.metadata().created_cluster_time_ms());
+  return std::tuple(vote.is_decided(),
+                    vote.is_decided() ? record.metadata().created_setting_version() : 0,
+                    vote.accepted_ballot(), record.metadata().created_cluster_time_ms());
 }
 
 }  // namespace

@@ -1,0 +1,116 @@
+#include "api/people/key_merge.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "api/people/people.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr auto kRegistry = wire::CatalogEntry::REGISTRY;
+
+bool IsApiKeyEntry(const wire::CatalogEntry& entry) {
+  return entry.kind() == kRegistry && entry.key().starts_with(kApiKeyRegistryPrefix);
+}
+
+// Returns nothing unless `entry` describes a valid or a revoked key.
+std::optional<Principal> ParseKey(const wire::CatalogEntry& entry) {
+  const bool is_revoked = entry.kind() == kRegistry && entry.key().starts_with(kRevokedKeyPrefix);
+  if (!IsApiKeyEntry(entry) && !is_revoked) return std::nullopt;
+  return ParseApiKeyEntry(entry.key(), entry.value());
+}
+
+std::vector<Principal> ListKeys(const Catalog& catalog) {
+  std::vector<Principal> keys;
+  for (const std::string_view prefix : {kApiKeyRegistryPrefix, kRevokedKeyPrefix}) {
+    for (const auto& [registry_key, value] : catalog.ListRegistry(std::string(prefix))) {
+      if (auto key = ParseApiKeyEntry(registry_key, value)) keys.push_back(*std::move(key));
+    }
+  }
+  return keys;
+}
+
+// Tombstones never expire, so all clusters that descend from one `init` have its first admin key.
+Status CheckCommonKey(const Catalog& catalog, const Catalog::Entries& entries) {
+  const auto is_common_key = [&](const wire::CatalogEntry& entry) {
+    return IsApiKeyEntry(entry) && catalog.Find(kRegistry, entry.key()) != nullptr;
+  };
+  if (std::ranges::none_of(entries, IsApiKeyEntry) || std::ranges::any_of(entries, is_common_key) ||
+      ListKeys(catalog).empty()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "The data is from an unrelated cluster: the two have no API key in common.");
+}
+
+// Returns the IDs of the people of `held_keys` who have a key that `entries` lack.
+std::set<std::string> ListPeopleWithOtherKeys(const std::vector<Principal>& held_keys,
+                                              const Catalog::Entries& entries) {
+  std::set<std::string> key_ids;
+  for (const wire::CatalogEntry& entry : entries) {
+    if (IsApiKeyEntry(entry))
+      key_ids.insert(GetApiKeyId(entry.key().substr(kApiKeyRegistryPrefix.size())));
+  }
+  std::set<std::string> person_ids;
+  for (const Principal& key : held_keys) {
+    if (!key_ids.contains(key.key_id)) person_ids.insert(key.id);
+  }
+  return person_ids;
+}
+
+void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Entries& entries) {
+  if (key.registry_key.starts_with(kApiKeyRegistryPrefix))
+    entries.Add(catalog.BuildEntry(kRegistry, key.registry_key, std::nullopt));
+  entries.Add(catalog.BuildEntry(kRegistry, GetRevokedRegistryKey(key), ""));
+  entries.Add(catalog.BuildEntry(kRegistry, GetCurrentKeyRegistryKey(key), ""));
+}
+
+}  // namespace
+
+Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
+  Catalog::Entries selected = SelectMergedEntries(catalog, batch);
+  if (std::ranges::none_of(selected, IsApiKeyEntry)) return selected;
+  SEQSPLIT_RETURN_IF_ERROR(CheckCommonKey(catalog, selected));
+  const std::vector<Principal> held_keys = ListKeys(catalog);
+  const std::set<std::string> retained_people = ListPeopleWithOtherKeys(held_keys, selected);
+  const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch);
+
+  std::set<std::string> purged_people;
+  for (wire::CatalogEntry& entry : selected) {
+    if (entry.kind() != wire::CatalogEntry::PURGE) continue;
+    if (!version_limit || !retained_people.contains(entry.key())) {
+      purged_people.insert(entry.key());
+      continue;
+    }
+    entry.set_kind(wire::CatalogEntry::DELETION);
+    entry.set_key(FormatConversationKey(entry.key(), kAllRecordsHash));
+    entry.set_setting_version_limit(*version_limit);
+    entry.set_retention_ms(0);
+  }
+  const auto is_purged = [&](const Principal& key) {
+    return purged_people.contains(key.id) || catalog.IsPurged(key.id);
+  };
+
+  Catalog::Entries entries;
+  for (const Principal& key : held_keys) {
+    if (is_purged(key)) AppendKeyErasure(catalog, key, entries);
+  }
+  for (wire::CatalogEntry& entry : selected) {
+    std::optional<Principal> key = ParseKey(entry);
+    if (key && is_purged(*key)) {
+      AppendKeyErasure(catalog, *key, entries);
+      continue;
+    }
+    if (key && IsApiKeyEntry(entry)) {
+      if (catalog.Find(kRegistry, entry.key()) != nullptr) continue;
+      key->is_disabled = true;
+      entry.set_value(FormatPrincipalJson(*key).dump());
+    }
+    entries.Add(std::move(entry));
+  }
+  return entries;
+}
+
+}  // namespace seqsplit

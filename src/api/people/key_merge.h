@@ -1,0 +1,16 @@
+#pragma once
+
+#include "cluster/merge/merge_rules.h"
+
+namespace seqsplit {
+
+// Returns the result of SelectMergedEntries under the rules for people:
+// - A key that `catalog` lacks is disabled, because its revocation can be lost.
+// - A purge also ends the keys and erases the names that only the other side has.
+// - If a later cluster has issued a key to a purged person, the person stays, and only their
+// records
+//   of the earlier clusters are deleted.
+// Fails with kConflict if both sides have API keys, but none in common.
+Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch);
+
+}  // namespace seqsplit

@@ -1,0 +1,58 @@
+// The route through which `seqsplit merge` sends an archive or a stopped store.
+
+#include "api/people/key_merge.h"
+#include "api/routes/route.h"
+#include "cluster/envelope_validation.h"
+#include "cluster/merge/merge_calls.h"
+
+namespace seqsplit {
+namespace {
+
+// The largest record, with kMaxRequestLogprobCount log probabilities, is below this.
+constexpr size_t kMaxBatchBytes = size_t{48} << 20;
+
+Status ParseBatch(const RequestContext& context, wire::MergeBatch& batch) {
+  if (!batch.ParseFromString(context.body))
+    return MakeError(ErrorCode::kInvalidArgument, "The body is not a serialized MergeBatch.");
+  SEQSPLIT_RETURN_IF_ERROR(ValidateMessage(batch, context.services.settings.model_shape));
+  for (const wire::RecordCopy& record : batch.records()) {
+    wire::ResponseHeader header;
+    if (!header.ParseFromString(record.header()) || header.response_id().empty() ||
+        header.response_id() != record.metadata().response_id()) {
+      return MakeError(ErrorCode::kInvalidArgument, "The header of record {} is invalid.",
+                       record.metadata().response_id());
+    }
+  }
+  return {};
+}
+
+RouteResult MergeBatch(RequestContext& context) {
+  const auto request = std::make_shared<MergeRequest>();
+  request->build_entries = BuildMergedEntries;
+  wire::MergeBatch& batch = request->batch;
+  const Status status = co_await context.RunOnWorker([&]() -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(ParseBatch(context, batch));
+    for (const std::string& file : batch.vocabulary_files()) {
+      SEQSPLIT_RETURN_IF_ERROR(
+          SaveVocabularyFile(context.services.settings.vocabulary_directory, file));
+    }
+    return {};
+  });
+  if (!status) co_return std::unexpected(status.error());
+  const ClientCall call = MergeCall{request};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const BatchMerged merged,
+                               co_await CallCluster<BatchMerged>(context.services.cluster, call));
+  nlohmann::json reply;
+  reply["written_count"] = merged.written_count;
+  reply["erased_count"] = merged.erased_count;
+  reply["conflict_count"] = merged.conflict_count;
+  co_return BuildJsonResponse(reply);
+}
+
+}  // namespace
+
+std::vector<Route> BuildMergeRoutes() {
+  return {{"POST", "/v1/admin/merge", Access::kAdmin, MergeBatch, kMaxBatchBytes}};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "cli/cluster_client.h"
+#include "cli/cluster_restore.h"
+#include "cli/command.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::chrono::minutes kBatchTimeout(5);
+constexpr std::chrono::seconds kRetryTimeout(30);
+constexpr std::chrono::milliseconds kRetryDelay(500);
+
+// A batch is idempotent, so it is repeated after a node's failure.
+Result<json> SendBatch(const ClusterEndpoints& endpoints, const wire::MergeBatch& batch) {
+  const JsonRequest request{"POST", "/v1/admin/merge", nullptr, kBatchTimeout,
+                            batch.SerializeAsString()};
+  Result<json> reply = RequestJson(endpoints, request);
+  const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+  while (!reply && reply.error().code == ErrorCode::kUnavailable &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kRetryDelay);
+    reply = RequestJson(endpoints, request);
+  }
+  return reply;
+}
+
+Status MergeIntoCluster(const RestoreOptions& options, const ClusterEndpoints& endpoints) {
+  SEQSPLIT_RETURN_IF_ERROR(ReadClusterStatus(endpoints));
+  // /tmp can be in memory.
+  const char* parent_directory = std::getenv("TMPDIR");
+  const auto temporary_directory =
+      std::filesystem::path(parent_directory != nullptr ? parent_directory : "/var/tmp") /
+      ("seqsplit-merge-" + EncodeHex(GenerateRandomBytes(8)));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<MergeInputs> inputs,
+                            options.OpenInputs(temporary_directory));
+  int record_count = 0;
+  BatchMerged total;
+  SEQSPLIT_RETURN_IF_ERROR(inputs->VisitBatches([&](const wire::MergeBatch& batch) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const json reply, SendBatch(endpoints, batch));
+    record_count += batch.records_size();
+    total.written_count += reply.value("written_count", 0);
+    total.erased_count += reply.value("erased_count", 0);
+    total.conflict_count += reply.value("conflict_count", 0);
+    return {};
+  }));
+  fmt::print(
+      "Merged the deletions, the revocations and {} records: {} are new or longer, and {} are "
+      "deleted or expired.\n",
+      record_count, total.written_count, total.erased_count);
+  if (total.conflict_count > 0) {
+    fmt::print("{} records have other tokens in the cluster, which keeps its own.\n",
+               total.conflict_count);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const json keys, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
+  for (const json& key : keys.value("data", json::array())) {
+    if (!key.value("is_disabled", false)) continue;
+    fmt::print("The key of {:?} is disabled until `seqsplit keys confirm {}`.\n",
+               key.value("name", ""), key.value("id", ""));
+  }
+  return {};
+}
+
+CommandAction DefineMerge(CLI::App& parser) {
+  const auto options = std::make_shared<RestoreOptions>();
+  options->AddOptions(parser, "paths")->required();
+  return BindToCluster(parser, [options](const ClusterEndpoints& endpoints) {
+    return MergeIntoCluster(*options, endpoints);
+  });
+}
+
+const CommandRegistration kMergeCommand(
+    {"merge", "Add an archive's or a stopped node's data to the running cluster", DefineMerge});
+
+}  // namespace
+}  // namespace seqsplit

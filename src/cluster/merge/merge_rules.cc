@@ -1,0 +1,116 @@
+#include "cluster/merge/merge_rules.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+namespace seqsplit {
+namespace {
+
+// Followed by a restore version in 20 decimal digits, which is also the value.
+constexpr const char* kRestoreKeyPrefix = "restore/";
+constexpr std::array kMergedKeyPrefixes = {kRestoreKeyPrefix, "api_key/",    "revoked_key/",
+                                           "current_key/",    "setting/",    "measured_table/",
+                                           "calibration/",    "predecessor/"};
+
+int64_t ParseLeadingInteger(std::string_view text) {
+  int64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value);
+  return value;
+}
+
+bool IsMerged(const Catalog& catalog, const wire::CatalogEntry& entry) {
+  switch (entry.kind()) {
+    case wire::CatalogEntry::REGISTRY:
+      return std::ranges::any_of(
+          kMergedKeyPrefixes, [&](const char* prefix) { return entry.key().starts_with(prefix); });
+    case wire::CatalogEntry::CANCELLATION:
+      return !catalog.FindFinalLength(entry.key());
+    default:
+      return entry.kind() != wire::CatalogEntry::LEGACY_STORAGE_NODE;
+  }
+}
+
+void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
+  if (entry.kind() == wire::CatalogEntry::REGISTRY) {
+    entry.set_version(std::min(entry.version(), version_limit - 1));
+  } else if (entry.kind() == wire::CatalogEntry::RETENTION_LIMIT) {
+    // The key starts with the version of its setting.
+    if (ParseLeadingInteger(entry.key()) >= version_limit)
+      entry.set_key(fmt::format("{}/{}", version_limit - 1, entry.key()));
+  } else if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(entry.key()) &&
+             !entry.has_setting_version_limit()) {
+    entry.set_setting_version_limit(version_limit);
+  }
+}
+
+}  // namespace
+
+int64_t FindRestoreVersion(std::span<const wire::CatalogEntry> entries) {
+  int64_t version = 0;
+  for (const wire::CatalogEntry& entry : entries) {
+    if (entry.kind() == wire::CatalogEntry::REGISTRY && entry.key().starts_with(kRestoreKeyPrefix))
+      version = std::max(version, ParseLeadingInteger(entry.value()));
+  }
+  return version;
+}
+
+void AddRestoreVersion(Catalog& catalog, const ClusterClock& clock, int64_t min_version) {
+  catalog.RaiseRegistryVersions(std::max<int64_t>(min_version - clock.GetTimeMs(), 1));
+  const std::string digits = fmt::format("{:020}", catalog.ComputeSettingVersion());
+  catalog.MergeEntry(
+      catalog.BuildEntry(wire::CatalogEntry::REGISTRY, kRestoreKeyPrefix + digits, digits));
+}
+
+std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::MergeBatch& batch) {
+  for (const auto& [key, digits] : catalog.ListRegistry(kRestoreKeyPrefix)) {
+    if (const int64_t version = ParseLeadingInteger(digits); version > batch.restore_version())
+      return version;
+  }
+  return std::nullopt;
+}
+
+Status CheckSourceIsNotLater(const Catalog& catalog, const wire::MergeBatch& batch) {
+  const RegistryEntries restores = catalog.ListRegistry(kRestoreKeyPrefix);
+  const int64_t own_version = restores.empty() ? 0 : ParseLeadingInteger(restores.back().second);
+  if (batch.restore_version() <= own_version) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "The data is from a cluster that a restore created after this one. Pass it and "
+                   "a backup of this cluster to `seqsplit init --restore`.");
+}
+
+Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
+  const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch);
+  Catalog::Entries entries;
+  for (wire::CatalogEntry entry : batch.entries()) {
+    if (!IsMerged(catalog, entry)) continue;
+    if (version_limit) ApplyVersionLimit(*version_limit, entry);
+    entries.Add(std::move(entry));
+  }
+  return entries;
+}
+
+bool TruncateToFinalLength(const wire::CatalogEntry& marker, wire::RecordCopy& record) {
+  const int token_count = record.tokens_size();
+  const int final_length = ParseFinalLength(marker).value_or(token_count);
+  if (final_length >= token_count) return false;
+  record.mutable_tokens()->DeleteSubrange(final_length, token_count - final_length);
+  return true;
+}
+
+std::optional<wire::RecordCopy> SelectMergedRecord(const Catalog& catalog,
+                                                   const ClusterClock& clock,
+                                                   const wire::MergeBatch& batch,
+                                                   wire::RecordCopy record) {
+  wire::RecordMetadata& metadata = *record.mutable_metadata();
+  if (const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch)) {
+    metadata.set_created_setting_version(
+        std::min(metadata.created_setting_version(), *version_limit - 1));
+  }
+  if (catalog.IsErased(metadata) || clock.IsExpired(metadata)) return std::nullopt;
+  if (const auto* marker = catalog.Find(wire::CatalogEntry::CANCELLATION, metadata.response_id()))
+    TruncateToFinalLength(*marker, record);
+  return record;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,46 @@
+#pragma once
+
+// What a cluster takes from an archive or a stopped store, both in a restore and while it runs.
+//
+// Each restore adds a restore version to the registry. It is above every registry version and
+// setting version of the restore's inputs, and at most that of every later write and record. So the
+// data of an earlier cluster is merged as if it had been written before the next restore.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "cluster/catalog/catalog.h"
+#include "cluster/merge.pb.h"
+
+namespace seqsplit {
+
+// Returns the greatest restore version in `entries`, or 0 if no restore created their cluster.
+int64_t FindRestoreVersion(std::span<const wire::CatalogEntry> entries);
+
+// Adds a restore version of at least `min_version` to the empty catalog of a new cluster, and makes
+// every later write follow it.
+void AddRestoreVersion(Catalog& catalog, const ClusterClock& clock, int64_t min_version);
+
+// Returns the first restore version after that of the batch's source, or nothing if the source is
+// from the cluster of `catalog` itself.
+std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::MergeBatch& batch);
+
+// Fails with kConflict if the batch's source is from a later cluster than `catalog`.
+Status CheckSourceIsNotLater(const Catalog& catalog, const wire::MergeBatch& batch);
+
+// Returns the entries of `batch` to merge into `catalog`: those about people, settings and records,
+// and none about nodes, secrets or the model. BuildMergedEntries adds the rules for API keys.
+Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch);
+
+// Removes the tokens beyond the final length of a cancellation marker. Returns true if there were
+// any.
+bool TruncateToFinalLength(const wire::CatalogEntry& marker, wire::RecordCopy& record);
+
+// Returns the copy to store for `record` of `batch`, or nothing if it is deleted or expired.
+std::optional<wire::RecordCopy> SelectMergedRecord(const Catalog& catalog,
+                                                   const ClusterClock& clock,
+                                                   const wire::MergeBatch& batch,
+                                                   wire::RecordCopy record);
+
+}  // namespace seqsplit

@@ -1,0 +1,1 @@
+seqsplit_add_module(restore DEPENDS seqsplit_api seqsplit_backup seqsplit_node)

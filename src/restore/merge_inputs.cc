@@ -1,0 +1,268 @@
+#include "restore/merge_inputs.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+#include <set>
+
+#include "base/file.h"
+#include "base/posix_file.h"
+#include "cluster/merge/merge_rules.h"
+#include "node/node_settings.h"
+#include "restore/store_salvage.h"
+#include "tokenizer/vocabulary_id.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBatchByteCount = size_t{1} << 20;
+constexpr int kBatchItemCount = 2048;
+constexpr std::chrono::seconds kProgressInterval(5);
+
+// Returns the directories at or under `root` that have a store's file or a node's key.
+Result<std::set<fs::path>> FindNodeDirectories(const fs::path& root) {
+  std::set<fs::path> directories;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(root, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name == "lost+found") entry.disable_recursion_pending();
+    if (name == "node.key" || std::ranges::count(kStoreFileNames, name) > 0)
+      directories.insert(entry->path().parent_path());
+  }
+  if (error) {
+    return MakeError(ErrorCode::kIoFailure, "cannot list all of {}: {}", root.string(),
+                     error.message());
+  }
+  if (!directories.empty()) return directories;
+  return MakeError(ErrorCode::kNotFound,
+                   "{} has no records.db; name an archive file or a stopped node's data directory",
+                   root.string());
+}
+
+Result<std::set<fs::path>> ListSourcePaths(const std::vector<fs::path>& paths) {
+  std::set<fs::path> source_paths;
+  for (const fs::path& path : paths) {
+    std::error_code error;
+    const fs::path canonical_path = fs::canonical(path, error);
+    if (error)
+      return MakeError(ErrorCode::kNotFound, "cannot open {}: {}", path.string(), error.message());
+    std::set<fs::path> found_paths = {canonical_path};
+    if (fs::is_directory(canonical_path, error)) {
+      SEQSPLIT_ASSIGN_OR_RETURN(found_paths, FindNodeDirectories(canonical_path));
+    }
+    source_paths.merge(found_paths);
+  }
+  return source_paths;
+}
+
+bool IsInFirstBatch(const wire::CatalogEntry& entry) {
+  return entry.kind() != wire::CatalogEntry::DELETION &&
+         entry.kind() != wire::CatalogEntry::CANCELLATION &&
+         entry.kind() != wire::CatalogEntry::CONTEXT_ERASURE;
+}
+
+}  // namespace
+
+// Collects items into batches of a bounded size, each of one input.
+class MergeInputs::BatchWriter {
+ public:
+  explicit BatchWriter(const std::function<Status(const wire::MergeBatch&)>& visit)
+      : visit_(visit) {}
+
+  wire::MergeBatch& GetBatch() { return batch_; }
+
+  // Call it after adding `item` to the batch.
+  Status FlushIfFull(const Input& input, const google::protobuf::Message& item) {
+    byte_count_ += item.ByteSizeLong();
+    const bool is_full = byte_count_ >= kBatchByteCount ||
+                         batch_.entries_size() + batch_.records_size() >= kBatchItemCount;
+    return is_full ? FlushBatch(input) : Status();
+  }
+
+  Status FlushBatch(const Input& input) {
+    if (batch_.ByteSizeLong() == 0) return {};
+    batch_.set_restore_version(input.restore_version);
+    batch_.set_cluster_time_ms(input.description.cluster_time_ms);
+    batch_.set_latest_unix_ms(input.description.latest_unix_ms);
+    byte_count_ = 0;
+    const Status status = visit_(std::exchange(batch_, {}));
+    if (status) return {};
+    return MakeError(status.error().code, "cannot merge {}: {}", input.description.path.string(),
+                     status.error().message);
+  }
+
+ private:
+  const std::function<Status(const wire::MergeBatch&)>& visit_;
+  wire::MergeBatch batch_;
+  size_t byte_count_ = 0;
+};
+
+void EraseTemporaryDirectory(const fs::path& directory) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename() != "records.db-keys") continue;
+    const Result<PosixFile> file = PosixFile::Open(entry->path(), O_WRONLY | O_NOFOLLOW);
+    if (file && file->WriteAt(0, std::string(file->GetSize().value_or(0), '\0')))
+      std::ignore = file->Sync();
+  }
+  fs::remove_all(directory, error);
+}
+
+Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options,
+                                                       fs::path temporary_directory) {
+  std::unique_ptr<MergeInputs> result(
+      new MergeInputs(std::move(options), std::move(temporary_directory)));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::set<fs::path> paths,
+                            ListSourcePaths(result->options_.paths));
+  for (const fs::path& path : paths) SEQSPLIT_RETURN_IF_ERROR(result->AddInput(path));
+  std::ranges::stable_sort(result->inputs_, std::greater(), [](const Input& input) {
+    return std::pair(input.restore_version, input.description.cluster_time_ms);
+  });
+  const auto has_catalog = [](const Input& input) { return !input.description.entries.empty(); };
+  if (!result->records_.empty() || std::ranges::any_of(result->inputs_, has_catalog)) return result;
+  return MakeError(ErrorCode::kNotFound,
+                   "the inputs have no keys and no records; name an archive or the data directory "
+                   "of a storage node");
+}
+
+MergeInputs::~MergeInputs() {
+  inputs_.clear();
+  EraseTemporaryDirectory(temporary_directory_);
+}
+
+Status MergeInputs::AddInput(const fs::path& path) {
+  options_.report(fmt::format("Checking {}.", path.string()));
+  const fs::path directory = temporary_directory_ / std::to_string(inputs_.size());
+  Input& input = inputs_.emplace_back();
+  input.source = fs::is_directory(path) ? CreateDirectorySource(path, directory)
+                                        : CreateArchiveSource(path, options_.passphrase, directory);
+  const auto index_record = [&](const wire::RecordMetadata& metadata,
+                                std::optional<int> token_count, bool is_committed) {
+    if (metadata.is_temporary()) return;
+    IndexedRecord& record = records_[metadata.response_id()];
+    wire::RecordMetadata merged = metadata;
+    if (!record.metadata.empty()) merged.ParseFromString(record.metadata);
+    merged.clear_idempotency_key();
+    MergeKeyVote(metadata, merged);
+    MergeActivityTime(metadata, merged);
+    record.metadata = merged.SerializeAsString();
+    record.is_committed |= is_committed;
+    if (!token_count || *token_count <= record.token_count) return;
+    record.token_count = *token_count;
+    record.source = input.source.get();
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(input.description, input.source->ScanContents(index_record));
+  input.restore_version = FindRestoreVersion(input.description.entries);
+  for (const std::string& damage : input.description.damage_descriptions) {
+    if (!options_.accepts_loss) {
+      return MakeError(ErrorCode::kDataCorrupt,
+                       "{}: {}. Use another copy, or add --accept-loss to take its intact parts",
+                       path.string(), damage);
+    }
+    options_.report(fmt::format("Warning: {}: {}.", path.string(), damage));
+  }
+  return {};
+}
+
+Status MergeInputs::VisitBatches(const std::function<Status(const wire::MergeBatch&)>& visit) {
+  BatchWriter writer(visit);
+  for (const Input& input : inputs_) {
+    const std::vector<wire::CatalogEntry>& entries = input.description.entries;
+    for (const wire::CatalogEntry& entry : entries) {
+      if (IsInFirstBatch(entry)) *writer.GetBatch().add_entries() = entry;
+    }
+    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+    for (const wire::CatalogEntry& entry : entries) {
+      if (IsInFirstBatch(entry) || entry.kind() == wire::CatalogEntry::CANCELLATION) continue;
+      SEQSPLIT_RETURN_IF_ERROR(writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
+    }
+    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+  }
+  SEQSPLIT_RETURN_IF_ERROR(WriteVocabularies(writer));
+  return WriteRecords(writer);
+}
+
+Status MergeInputs::WriteVocabularies(BatchWriter& writer) const {
+  std::set<std::string> written_ids;
+  for (const Input& input : inputs_) {
+    std::error_code ignored;
+    for (const fs::path& path : fs::directory_iterator(
+             input.description.file_directory / kVocabularyDirectoryName, ignored)) {
+      if (path.extension() != ".json" || written_ids.contains(path.stem())) continue;
+      SEQSPLIT_ASSIGN_OR_RETURN(std::string contents, ReadFile(path));
+      if (ComputeVocabularyId(contents) != path.stem()) {
+        options_.report(fmt::format("Warning: {} is damaged and is left out.", path.string()));
+        continue;
+      }
+      written_ids.insert(path.stem());
+      writer.GetBatch().add_vocabulary_files(std::move(contents));
+      SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+    }
+  }
+  return {};
+}
+
+Status MergeInputs::WriteRecords(BatchWriter& writer) {
+  // By restore version and response ID. A final length is the same in all inputs of one cluster.
+  std::map<int64_t, std::map<std::string, wire::CatalogEntry>> cancellations;
+  for (const Input& input : inputs_) {
+    for (const wire::CatalogEntry& entry : input.description.entries) {
+      if (entry.kind() != wire::CatalogEntry::CANCELLATION) continue;
+      wire::CatalogEntry& marker = cancellations[input.restore_version][entry.key()];
+      if (marker.value().empty()) marker = entry;
+    }
+  }
+  size_t visited_count = 0;
+  auto report_time = std::chrono::steady_clock::now() + kProgressInterval;
+  for (const Input& input : inputs_) {
+    const auto is_selected = [&](const std::string& response_id, int token_count) {
+      const auto record = records_.find(response_id);
+      return record != records_.end() && record->second.source == input.source.get() &&
+             record->second.token_count == token_count;
+    };
+    const auto write_record = [&](wire::RecordCopy copy) {
+      IndexedRecord& record = records_.at(copy.metadata().response_id());
+      record.source = nullptr;
+      wire::RecordMetadata merged;
+      merged.ParseFromString(record.metadata);
+      MergeKeyVote(merged, *copy.mutable_metadata());
+      MergeActivityTime(merged, *copy.mutable_metadata());
+      if (auto marker = cancellations[input.restore_version].extract(merged.response_id())) {
+        TruncateToFinalLength(marker.mapped(), copy);
+        *writer.GetBatch().add_entries() = std::move(marker.mapped());
+      }
+      ++visited_count;
+      if (const auto now = std::chrono::steady_clock::now(); now >= report_time) {
+        report_time = now + kProgressInterval;
+        options_.report(fmt::format("Merged {} of {} records.", visited_count, records_.size()));
+      }
+      return writer.FlushIfFull(input, *writer.GetBatch().add_records() = std::move(copy));
+    };
+    SEQSPLIT_RETURN_IF_ERROR(input.source->VisitRecords(is_selected, write_record));
+    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+  }
+  for (const Input& input : inputs_) {
+    for (const auto& [id, marker] : std::exchange(cancellations[input.restore_version], {}))
+      SEQSPLIT_RETURN_IF_ERROR(
+          writer.FlushIfFull(input, *writer.GetBatch().add_entries() = marker));
+    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+  }
+  return {};
+}
+
+std::vector<wire::RecordMetadata> MergeInputs::ListRecordsWithoutCopy() const {
+  std::vector<wire::RecordMetadata> records;
+  for (const IndexedRecord& record : std::views::values(records_)) {
+    if (record.is_committed && record.token_count < 0)
+      records.emplace_back().ParseFromString(record.metadata);
+  }
+  return records;
+}
+
+}  // namespace seqsplit

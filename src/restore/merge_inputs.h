@@ -1,0 +1,77 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/merge.pb.h"
+#include "restore/merge_source.h"
+
+namespace seqsplit {
+
+struct MergeInputOptions {
+  // Archives, and directories that are or contain the data directories of stopped nodes.
+  std::vector<std::filesystem::path> paths;
+  std::optional<std::string> passphrase;
+  bool accepts_loss = false;  // Leaves the damaged parts of a store out.
+  // Receives progress and warnings, as whole sentences.
+  std::function<void(const std::string&)> report = [](const std::string&) {};
+};
+
+// Overwrites the encryption keys of the stores under `directory`, and deletes it.
+void EraseTemporaryDirectory(const std::filesystem::path& directory);
+
+// The verified inputs of a restore or a merge. Memory holds their catalogs and the metadata of each
+// record, and no more than one batch of headers and tokens. Not thread-safe.
+class MergeInputs {
+ public:
+  struct Input {
+    std::unique_ptr<MergeSource> source;
+    SourceDescription description;
+    int64_t restore_version = 0;
+  };
+
+  // Reads every input completely. Fails with kDataCorrupt if one is truncated or damaged. It copies
+  // each store to `temporary_directory`, which is erased after a failure and by the destructor.
+  static Result<std::unique_ptr<MergeInputs>> Open(MergeInputOptions options,
+                                                   std::filesystem::path temporary_directory);
+  ~MergeInputs();
+
+  // Not empty. The input with the latest state of the latest cluster is the first.
+  const std::vector<Input>& GetInputs() const { return inputs_; }
+
+  // Passes on every input's catalog and vocabularies, and then the longest copy of each record.
+  // Call it once.
+  Status VisitBatches(const std::function<Status(const wire::MergeBatch&)>& visit);
+
+  // Returns the records that an input knows of, and that no input has an intact copy of.
+  std::vector<wire::RecordMetadata> ListRecordsWithoutCopy() const;
+
+ private:
+  class BatchWriter;
+
+  struct IndexedRecord {
+    std::string metadata;  // Serialized, with the key votes and the activity time of all inputs.
+    const MergeSource* source = nullptr;  // Of the longest copy, until that is visited.
+    int token_count = -1;
+    bool is_committed = false;
+  };
+
+  MergeInputs(MergeInputOptions options, std::filesystem::path temporary_directory)
+      : options_(std::move(options)), temporary_directory_(std::move(temporary_directory)) {}
+
+  Status AddInput(const std::filesystem::path& path);
+  Status WriteVocabularies(BatchWriter& writer) const;
+  Status WriteRecords(BatchWriter& writer);
+
+  const MergeInputOptions options_;
+  const std::filesystem::path temporary_directory_;
+  std::vector<Input> inputs_;
+  std::map<std::string, IndexedRecord> records_;  // By response ID.
+};
+
+}  // namespace seqsplit

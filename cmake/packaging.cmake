@@ -21,7 +21,9 @@ endforeach()
 
 install(TARGETS ${installed_programs} RUNTIME_DEPENDENCY_SET libraries
         RUNTIME DESTINATION bin COMPONENT program)
-install(FILES packaging/seqsplit.service DESTINATION lib/systemd/system COMPONENT program)
+install(FILES packaging/seqsplit.service packaging/seqsplit-backup.service
+              packaging/seqsplit-backup.timer
+        DESTINATION lib/systemd/system COMPONENT program)
 install(FILES CHANGELOG.md packaging/copyright DESTINATION share/doc/seqsplit COMPONENT program)
 install(FILES /usr/share/doc/libjs-marked/copyright DESTINATION share/doc/seqsplit
         RENAME marked-copyright COMPONENT program)

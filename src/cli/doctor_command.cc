@@ -249,6 +249,28 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   summary.has_authority_key |= own_status->value("has_ca_key", false);
 }
 
+void CheckLastBackup(const ClusterEndpoints& endpoints) {
+  constexpr std::chrono::hours kMaxAge(48);  // A nightly backup has then been missed.
+  const Result<json> reply = RequestJson(endpoints, {.path = "/v1/admin/backup"});
+  if (!reply) return Report::RecommendCheck(false, "last backup", reply.error().message);
+  const json backup = reply->value("last_backup", json());
+  if (backup.is_null()) {
+    return Report::RecommendCheck(false, "last backup",
+                                  "there is none; run `seqsplit backup --output FILE`");
+  }
+  const std::chrono::seconds age(std::max<int64_t>(backup.value("age_s", int64_t{0}), 0));
+  const std::string age_text =
+      age < std::chrono::hours(2) ? fmt::format("{} min", age / std::chrono::minutes(1))
+      : age < kMaxAge             ? fmt::format("{} hours", age / std::chrono::hours(1))
+                                  : fmt::format("{} days", age / std::chrono::days(1));
+  Report::RecommendCheck(
+      age < kMaxAge,
+      fmt::format("last backup ({} ago, {} records, by key {} from {})", age_text,
+                  backup.value("record_count", 0), backup.value("key_id", ""),
+                  backup.value("client_address", "")),
+      "run `seqsplit backup`, or read `journalctl -u seqsplit-backup` if the timer is enabled");
+}
+
 void CheckCluster(Report& report, const ClientOptions& options,
                   const std::optional<std::string>& local_node_id, bool accepts_loss) {
   const Result<ClusterEndpoints> endpoints = options.ResolveEndpoints();
@@ -292,6 +314,7 @@ void CheckCluster(Report& report, const ClientOptions& options,
         "no running node has ca.key, so none can join or renew its certificate. "
         "Start the machine that has it, or run `seqsplit create-ca` on a member");
   }
+  CheckLastBackup(*endpoints);
   Report::RecommendCheck(!status->contains("deadline_warning"), "deadline",
                          status->value("deadline_warning", ""));
   const std::string subject = fmt::format("storage on {} machine{}", storage_machines.size(),

@@ -148,6 +148,8 @@ void NodeOptions::AddNetworkOptions(CLI::App& parser) {
   parser.add_flag("--plain-http", is_plain_http, "No TLS beyond loopback, as behind a TLS proxy");
   AddPathOption(parser, "--initial-api-key-file", initial_api_key_file,
                 "The cluster's first admin key");
+  parser.add_option("--backup-client", backup_clients,
+                    "A host outside the cluster that may run `seqsplit backup`; repeatable");
 }
 
 void NodeOptions::AddServingOptions(CLI::App& parser) {

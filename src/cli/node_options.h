@@ -51,6 +51,7 @@ struct NodeOptions {
   std::filesystem::path initial_api_key_file;
   std::filesystem::path certificate_file;
   std::filesystem::path private_key_file;
+  std::vector<std::string> backup_clients;
   bool is_plain_http = false;
   bool is_lend_only = false;
   int64_t memory_budget_mb = 0;

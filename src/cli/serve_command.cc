@@ -15,6 +15,7 @@
 #include "cli/node_options.h"
 #include "model/model.h"
 #include "node/administration.h"
+#include "node/backup_access.h"
 #include "node/host/heap_trimmer.h"
 #include "node/https_certificate.h"
 #include "node/node.h"
@@ -95,15 +96,22 @@ void StartShutdownTimer() {
 }
 
 Result<NodeExit> RunNode(const NodeOptions& options) {
-  SEQSPLIT_ASSIGN_OR_RETURN(NodeSettings settings, options.BuildSettings());
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
   SEQSPLIT_ASSIGN_OR_RETURN(HttpServerSettings http, BuildHttpSettings(options));
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(std::move(settings)));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(settings));
   http.model_name = node->GetModelName();
   http.model_shape = node->GetModel().config.shape;
   http.context_token_limit = node->GetModel().config.shape.max_position_count;
   http.metrics_registry = node->GetMetricsRegistry();
   http.selection = node->GetSelection();
   http.admin_routes = BuildAdminRoutes(*node);
+  http.list_cluster_secrets = [&] {
+    return BuildPeerTrust(settings.secret, node->GetState()).secrets;
+  };
+  http.read_authority_files = [&] { return ReadAuthorityFiles(settings); };
+  http.is_backup_client = [&](const std::string& address) {
+    return IsBackupClient(address, node->GetState(), options.backup_clients);
+  };
   SEQSPLIT_ASSIGN_OR_RETURN(
       const std::unique_ptr<HttpServer> server,
       HttpServer::Start(http, node->GetService(), node->GetModel().tokenizer));

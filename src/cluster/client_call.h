@@ -15,6 +15,10 @@
 
 namespace seqsplit {
 
+namespace wire {
+class ExportPage;
+}  // namespace wire
+
 // Unique within a process.
 using CallId = uint64_t;
 
@@ -171,6 +175,15 @@ struct RetainRecordCall {
 // Makes this node stop reporting the records that it has found to be lost. Event: ChangeApplied.
 struct AcceptRecordLossCall {};
 
+// Reads one page of a backup. Any node can serve the next one. A page of the catalog is complete
+// only after a ReadRegistryCall with `requires_confirmation`. Event: PageExported.
+struct ExportCall {
+  std::string cursor;  // Empty, or the previous page's next_cursor.
+};
+
+// The registry entry that describes the latest backup, in JSON.
+inline constexpr std::string_view kLastBackupKey = "cluster/last_backup";
+
 struct MergeRequest;
 
 // Applies one batch of an archive or a stopped store; see merge/merge_calls.h. Event: BatchMerged.
@@ -178,10 +191,10 @@ struct MergeCall {
   std::shared_ptr<const MergeRequest> request;
 };
 
-using ClientCall =
-    std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
-                 ListRecordsCall, WriteRegistryCall, ChangeRegistryCall, ReadRegistryCall,
-                 ReadStatusCall, PauseFlexCall, RetainRecordCall, AcceptRecordLossCall, MergeCall>;
+using ClientCall = std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall,
+                                DeleteCall, ListRecordsCall, WriteRegistryCall, ChangeRegistryCall,
+                                ReadRegistryCall, ReadStatusCall, PauseFlexCall, RetainRecordCall,
+                                AcceptRecordLossCall, MergeCall, ExportCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 
@@ -259,6 +272,10 @@ struct StatusRead {
   int context_token_limit = 0;  // From Planner::FindContextLimit; 0 if no node can compute.
 };
 
+struct PageExported {
+  std::shared_ptr<const wire::ExportPage> page;
+};
+
 // The `retry_after` of a failure that has no better estimate.
 inline constexpr Duration kRetryAfter = std::chrono::seconds(1);
 
@@ -276,7 +293,7 @@ struct CallFailed {
 
 using ClientEvent = std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced,
                                  PrefillCompleted, RecordRead, RecordsListed, ChangeApplied,
-                                 RegistryRead, StatusRead, BatchMerged, CallFailed>;
+                                 RegistryRead, StatusRead, BatchMerged, PageExported, CallFailed>;
 
 // Returns whether `event` is the last one of its call.
 inline bool IsFinalEvent(const ClientEvent& event) {

@@ -8,6 +8,7 @@
 #include "cluster/catalog/quorum_responder.h"
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/export/export_calls.h"
 #include "cluster/merge/merge_calls.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
@@ -103,6 +104,7 @@ struct Replication::Components {
     open_records.Poll();
     cancellation_finalizer.Poll();
     repair.Poll();
+    export_calls.Poll();
   }
 
   ReplicationContext context;
@@ -126,6 +128,7 @@ struct Replication::Components {
   BackgroundMonitor background_monitor;
   RecordCalls calls;
   MergeCalls merge_calls;
+  ExportCalls export_calls{context};
   std::vector<std::string> new_purges;
   uint64_t evaluated_sequence =
       0;  // Of the status, and so the configuration, that the lease assumes.
@@ -183,6 +186,9 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
       break;
     case wire::ReplicationMessage::kListRequest:
       parts.replica.HandleList(address, message.list_request());
+      break;
+    case wire::ReplicationMessage::kScanRequest:
+      HandleScanRequest(parts.context, parts.replica, address, message.scan_request());
       break;
     case wire::ReplicationMessage::kKeyVoteRequest:
       parts.replica.HandleKeyVote(address, message.key_vote_request());
@@ -287,6 +293,8 @@ void Replication::HandleCall(CallId call_id, const ClientCall& call) {
     components_->confirmed_reads.Start(call_id, read->key_prefix);
   } else if (const auto* merge = std::get_if<MergeCall>(&call)) {
     components_->merge_calls.Start(call_id, *merge);
+  } else if (const auto* export_call = std::get_if<ExportCall>(&call)) {
+    components_->export_calls.Start(call_id, *export_call);
   } else {
     components_->calls.Start(call_id, call);
   }
@@ -298,6 +306,7 @@ void Replication::CloseCall(CallId call_id) {
   components_->confirmed_reads.Close(call_id);
   components_->calls.Close(call_id);
   components_->merge_calls.Close(call_id);
+  components_->export_calls.Close(call_id);
 }
 
 std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntries(

@@ -58,7 +58,7 @@ class Replication : public RecordService {
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall and the calls on
   // the registry, and ignores other calls. Each gets exactly one event unless it is closed. It
-  // also serves RetainRecordCall and AcceptRecordLossCall.
+  // also serves ExportCall, RetainRecordCall and AcceptRecordLossCall.
   void HandleCall(CallId call_id, const ClientCall& call);
   void CloseCall(CallId call_id);
 

@@ -91,6 +91,16 @@ bool IsWildcardHost(const std::string& host) {
   return address && address->is_unspecified();
 }
 
+std::set<std::string> ResolveHost(const std::string& host) {
+  if (const auto address = ParseIpAddress(host)) return {address->to_string()};
+  boost::asio::io_context context;
+  boost::system::error_code error;
+  std::set<std::string> addresses;
+  for (const auto& entry : boost::asio::ip::udp::resolver(context).resolve(host, "", error))
+    addresses.insert(entry.endpoint().address().to_string());
+  return addresses;
+}
+
 std::string GetHostName() { return boost::asio::ip::host_name(); }
 
 std::vector<LocalAddress> ListLocalAddresses() {

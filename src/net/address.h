@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,6 +27,10 @@ bool IsLoopbackHost(const std::string& host);
 bool IsWildcardHost(const std::string& host);
 
 std::string GetHostName();
+
+// Returns the IP addresses of a name or an address in their canonical form, or none after a
+// failure.
+std::set<std::string> ResolveHost(const std::string& host);
 
 struct LocalAddress {
   std::string host;

@@ -288,6 +288,7 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "createKey": {"name": "Ada"},
         "confirmKeys": {"ids": []},
         "changeSettings": {"retention_days": 30},
+        "recordBackup": {"record_count": 0},
     }
     for path, operations in document["paths"].items():
         for method, operation in operations.items():

@@ -119,7 +119,7 @@ class AsioHttpServer final : public HttpServer {
     };
     HttpLimits limits = services_.settings.limits;
     ExchangeHandler handler = [this, entry](HttpExchange& exchange) {
-      return router_.HandleExchange(exchange, entry->is_authenticated);
+      return router_.HandleExchange(exchange, entry->address, entry->is_authenticated);
     };
     const bool is_refused = !connections_.AddConnection(entry, refused_connection_count_);
     if (is_refused) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -70,6 +71,10 @@ struct HttpServerSettings {
   std::shared_ptr<prometheus::Registry> metrics_registry;  // Served at /metrics. Not null.
   std::shared_ptr<SelectionService> selection;             // Not null.
   std::vector<AdminRoute> admin_routes;
+  // For the backup routes. They can block. The argument is the client's IP address.
+  std::function<bool(const std::string&)> is_backup_client = [](const auto&) { return false; };
+  std::function<std::map<std::string, std::string>()> read_authority_files;
+  std::function<std::vector<std::string>()> list_cluster_secrets;
   HttpLimits limits;
   int thread_count = 4;
 };

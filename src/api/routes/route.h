@@ -85,8 +85,9 @@ struct ServiceTier {
 struct RequestContext {
   ApiServices& services;
   HttpExchange& exchange;
-  Principal principal;  // Empty on a public route.
-  std::string id;       // The path segment that matched "{id}".
+  std::string client_address;  // The IP address of the connection's other end.
+  Principal principal;         // Empty on a public route.
+  std::string id;              // The path segment that matched "{id}".
   std::string body;
   std::chrono::steady_clock::time_point last_byte_time;
   SharedQuota::Permit body_permit;  // Of body_quota, flex_file_quota or overflow_body_quota.
@@ -199,6 +200,7 @@ std::vector<Route> BuildDocumentRoutes();
 std::vector<Route> BuildStatusRoutes();
 std::vector<Route> BuildPageRoutes();
 std::vector<Route> BuildMergeRoutes();
+std::vector<Route> BuildBackupRoutes();
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes);
 
 // Returns {"unreached_nodes": [...]} merged into `body`.

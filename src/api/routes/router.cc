@@ -166,7 +166,7 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   for (const std::vector<Route>& group :
        {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
         BuildDocumentRoutes(), BuildStatusRoutes(), BuildPageRoutes(), BuildMergeRoutes(),
-        BuildAdminRoutes(settings.admin_routes)}) {
+        BuildBackupRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;
@@ -177,9 +177,10 @@ Router::Router(ApiServices& services)
       routes_(BuildRoutes(services.settings)),
       rate_limiter_(services.settings.limits) {}
 
-Awaitable<void> Router::HandleExchange(HttpExchange& exchange,
+Awaitable<void> Router::HandleExchange(HttpExchange& exchange, std::string client_address,
                                        std::atomic<bool>& is_authenticated) {
-  RequestContext context{.services = services_, .exchange = exchange};
+  RequestContext context{
+      .services = services_, .exchange = exchange, .client_address = std::move(client_address)};
   co_await AddCorsHeaders(context);
   const ApiResult<const Route*> route = FindRoute(context);
   ApiResult<HttpResponse> result;

@@ -1,0 +1,159 @@
+// The routes that `seqsplit backup` reads a cluster through.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "api/routes/route.h"
+#include "cluster/predecessors.h"
+#include "tokenizer/vocabulary_id.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+int64_t ReadUnixSeconds() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+}
+
+// Behind a proxy, the connection's address is not the client's.
+bool IsProxied(const HttpRequest& request) {
+  return std::ranges::any_of(std::array{"forwarded", "via", "x-forwarded-for", "x-real-ip"},
+                             [&](const char* name) { return request.headers.contains(name); });
+}
+
+// A backup has everybody's records, so an admin key is not enough; see docs/security.md.
+RouteResult CheckClientAndRun(RouteResult (*handler)(RequestContext&), RequestContext& context) {
+  if (IsProxied(context.GetRequest())) {
+    co_return MakeError(ErrorCode::kPermissionDenied,
+                        "A backup cannot be read through a proxy. Use a node's own address.");
+  }
+  const auto check_address = [&] {
+    return context.services.settings.is_backup_client(context.client_address);
+  };
+  const bool is_permitted = co_await context.RunOnWorker(check_address);
+  if (!is_permitted) {
+    co_return MakeError(ErrorCode::kPermissionDenied,
+                        "A backup has everybody's records, so only the cluster's own machines may "
+                        "read one. Run the command on one of them, or add backup_client = [\"{}\"] "
+                        "to each node's configuration.",
+                        context.client_address);
+  }
+  co_return co_await handler(context);
+}
+
+HttpResponse BuildBinaryResponse(std::string body) {
+  HttpResponse response{.body = std::move(body)};
+  response.headers["Content-Type"] = "application/octet-stream";
+  response.headers["Cache-Control"] = "no-store";
+  return response;
+}
+
+// The last page gets the tokens with which a restored cluster stops this cluster's nodes.
+std::string SerializePage(const wire::ExportPage& page, const HttpServerSettings& settings) {
+  if (!page.next_cursor().empty()) return page.SerializeAsString();
+  wire::ExportPage last_page = page;
+  for (wire::CatalogEntry& entry : BuildPredecessorEntries(
+           page.configuration().identity().cluster_id(), settings.list_cluster_secrets()))
+    *last_page.add_catalog_entries() = std::move(entry);
+  return last_page.SerializeAsString();
+}
+
+RouteResult GetPage(RequestContext& context) {
+  const std::string cursor = context.GetRequest().GetQueryValue("cursor");
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(PageExported exported,
+                               (co_await context.RunCall<PageExported, ExportCall>(cursor)));
+  if (cursor.empty()) {
+    spdlog::info("key {} has started a backup from {}", context.principal.key_id,
+                 context.client_address);
+  }
+  const auto serialize = [&] {
+    return SerializePage(*std::exchange(exported.page, nullptr), context.services.settings);
+  };
+  std::string body = co_await context.RunOnWorker(serialize);
+  co_return BuildBinaryResponse(std::move(body));
+}
+
+Result<json> DescribeFiles(const ApiServices& services) {
+  const HttpServerSettings& settings = services.settings;
+  json files = {{"model", settings.model_name},
+                {"weight_bits", settings.model_shape.weight_bit_count},
+                {"vocabulary_ids", json::array()},
+                {"authority_files", settings.read_authority_files()}};
+  std::error_code error;
+  for (fs::directory_iterator entry(settings.vocabulary_directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string id = entry->path().stem();
+    if (entry->path().extension() == ".json" && DecodeHex(id))
+      files["vocabulary_ids"].push_back(id);
+  }
+  if (!error) return files;
+  return MakeError(ErrorCode::kUnavailable, "This node cannot list its vocabularies: {}.",
+                   error.message());
+}
+
+RouteResult ListFiles(RequestContext& context) {
+  const auto describe = [&] { return DescribeFiles(context.services); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json files, co_await context.RunOnWorker(describe));
+  co_return BuildJsonResponse(files);
+}
+
+RouteResult GetVocabulary(RequestContext& context) {
+  const auto read_file = [&]() -> Result<std::string> {
+    const fs::path path = context.services.settings.vocabulary_directory / (context.id + ".json");
+    std::string file = DecodeHex(context.id) ? ReadFile(path).value_or("") : "";
+    if (!file.empty() && ComputeVocabularyId(file) == context.id) return file;
+    return MakeError(ErrorCode::kNotFound, "This node has no intact vocabulary with that ID.");
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(std::string file, co_await context.RunOnWorker(read_file));
+  co_return BuildBinaryResponse(std::move(file));
+}
+
+RouteResult GetLastBackup(RequestContext& context) {
+  const std::string key(kLastBackupKey);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               (co_await context.RunCall<RegistryRead, ReadRegistryCall>(key)));
+  json backup;
+  if (!registry.entries.empty()) {
+    backup = json::parse(registry.entries.front().second);
+    backup["age_s"] = ReadUnixSeconds() - backup.value("completed_at", int64_t{0});
+  }
+  co_return BuildJsonResponse({{"last_backup", std::move(backup)}});
+}
+
+RouteResult RecordBackup(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  const json backup = {
+      {"completed_at", ReadUnixSeconds()},
+      {"record_count",
+       fields.GetInteger("record_count", 0, std::numeric_limits<int>::max()).value_or(0)},
+      {"key_id", context.principal.key_id},
+      {"client_address", context.client_address}};
+  if (const ApiStatus status = fields.Finish(); !status) co_return std::unexpected(status.error());
+  const ClientCall call = WriteRegistryCall{std::string(kLastBackupKey), backup.dump()};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied applied,
+                               co_await CallCluster<ChangeApplied>(context.services.cluster, call));
+  co_return BuildChangeResponse(applied, json::object());
+}
+
+}  // namespace
+
+std::vector<Route> BuildBackupRoutes() {
+  std::vector<Route> routes = {{"GET", "/v1/admin/backup", Access::kAdmin, GetLastBackup}};
+  const auto add_restricted_route = [&](const char* method, const char* path_pattern,
+                                        RouteResult (*handler)(RequestContext&)) {
+    routes.push_back(
+        {method, path_pattern, Access::kAdmin, std::bind_front(CheckClientAndRun, handler)});
+  };
+  add_restricted_route("POST", "/v1/admin/backup", RecordBackup);
+  add_restricted_route("GET", "/v1/admin/backup/pages", GetPage);
+  add_restricted_route("GET", "/v1/admin/backup/files", ListFiles);
+  add_restricted_route("GET", "/v1/admin/backup/vocabularies/{id}", GetVocabulary);
+  return routes;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,182 @@
+#include <fmt/chrono.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "cli/backup_files.h"
+#include "http_client/http_client.h"
+
+namespace seqsplit {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::steady_clock;
+using Passphrase = std::optional<std::string>;
+
+struct BackupOptions {
+  ClientOptions client;
+  fs::path output_path;
+  fs::path verified_path;
+  fs::path passphrase_file;
+  int retry_timeout_s = 60;
+};
+
+// Prints a line to standard error each second on a terminal, and else every 10 s.
+class ProgressPrinter {
+ public:
+  void ReportPage(const wire::ExportPage& page, int64_t record_count, size_t byte_count) {
+    if (steady_clock::now() < next_time_) return;
+    next_time_ = steady_clock::now() + std::chrono::seconds(isatty(STDERR_FILENO) ? 1 : 10);
+    fmt::print(stderr, "{:3.0f}%  {} records, {:.1f} MB\n", 100 * page.completed_share(),
+               record_count, static_cast<double>(byte_count) / 1e6);
+  }
+
+ private:
+  steady_clock::time_point next_time_;
+};
+
+Status AppendPage(wire::ExportPage& page, ArchiveWriter& writer, wire::ArchivedCluster& cluster) {
+  if (cluster.has_configuration() && cluster.configuration().identity().cluster_id() !=
+                                         page.configuration().identity().cluster_id()) {
+    return MakeError(ErrorCode::kConflict, "the URLs belong to different clusters");
+  }
+  *cluster.mutable_configuration() = page.configuration();
+  cluster.set_cluster_time_ms(std::max(cluster.cluster_time_ms(), page.cluster_time_ms()));
+  cluster.set_latest_unix_ms(std::max(cluster.latest_unix_ms(), page.latest_unix_ms()));
+  wire::ArchiveEntry entry;
+  for (wire::RecordCopy& record : *page.mutable_records()) {
+    *entry.mutable_record() = std::move(record);
+    SEQSPLIT_RETURN_IF_ERROR(writer.AppendEntry(entry));
+  }
+  for (wire::CatalogEntry& catalog_entry : *page.mutable_catalog_entries()) {
+    *entry.mutable_catalog_entry() = std::move(catalog_entry);
+    SEQSPLIT_RETURN_IF_ERROR(writer.AppendEntry(entry));
+  }
+  return {};
+}
+
+// Returns the number of records. The next page is requested while the current one is written.
+Result<int64_t> CopyPages(BackupClient& client, ArchiveWriter& writer,
+                          wire::ArchivedCluster& cluster) {
+  const auto request_page = [&client](const std::string& cursor) {
+    return std::async(std::launch::async, [&client, cursor] {
+      return client.RequestFromCluster("/pages?cursor=" + EscapePathSegment(cursor));
+    });
+  };
+  ProgressPrinter progress;
+  int64_t record_count = 0;
+  size_t byte_count = 0;
+  for (auto next_body = request_page(""); next_body.valid();) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string body, next_body.get());
+    wire::ExportPage page;
+    // A reply that is cut between two fields lacks this last one.
+    if (!page.ParseFromString(body) || !page.has_configuration())
+      return MakeError(ErrorCode::kDataCorrupt, "a node sent an invalid page");
+    if (!page.next_cursor().empty()) next_body = request_page(page.next_cursor());
+    record_count += page.records_size();
+    byte_count += body.size();
+    SEQSPLIT_RETURN_IF_ERROR(AppendPage(page, writer, cluster));
+    progress.ReportPage(page, record_count, byte_count);
+  }
+  return record_count;
+}
+
+// Returns the number of records.
+Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer,
+                            const fs::path& previous_path, const Passphrase& passphrase) {
+  wire::ArchiveEntry cluster_entry;
+  wire::ArchivedCluster& cluster = *cluster_entry.mutable_cluster();
+  cluster.set_release(SEQSPLIT_VERSION);
+  cluster.set_started_unix_ms(std::chrono::system_clock::now().time_since_epoch() /
+                              std::chrono::milliseconds(1));
+  BackupFileCollector files(client, writer);
+  SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t record_count, CopyPages(client, writer, cluster));
+  SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
+  SEQSPLIT_RETURN_IF_ERROR(files.Finish(previous_path, passphrase));
+  SEQSPLIT_RETURN_IF_ERROR(writer.AppendEntry(cluster_entry));
+  return record_count;
+}
+
+Status WriteBackup(const BackupOptions& options, const Passphrase& passphrase) {
+  const auto start_time = steady_clock::now();
+  const fs::path& path = options.output_path;
+  const std::chrono::seconds retry_timeout(options.retry_timeout_s);
+  SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
+  SEQSPLIT_ASSIGN_OR_RETURN(ArchiveWriter writer, ArchiveWriter::Create(path, passphrase));
+  SEQSPLIT_ASSIGN_OR_RETURN(endpoints.urls, ListFailoverUrls(endpoints, retry_timeout));
+  BackupClient client(std::move(endpoints), retry_timeout);
+  const Result<int64_t> record_count = CopyCluster(client, writer, path, passphrase);
+  if (!record_count) {
+    return MakeError(record_count.error().code, "{} was not written:\n  {}", path.string(),
+                     record_count.error().message);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const uint64_t byte_count, writer.Commit());
+  fmt::print("Wrote {}: {} records, {:.1f} MB in {:.1f} s.\n", path.string(), *record_count,
+             static_cast<double>(byte_count) / 1e6,
+             std::chrono::duration<double>(steady_clock::now() - start_time).count());
+  if (!passphrase) {
+    fmt::print(stderr,
+               "It is not encrypted, so whoever can read it can read everybody's records; see "
+               "--passphrase-file.\n");
+  }
+  const nlohmann::json report = {{"record_count", *record_count}};
+  if (const Result<std::string> reply = client.RequestFromCluster("", report.dump()); !reply) {
+    fmt::print(stderr, "seqsplit: warning: `seqsplit doctor` will not know of this backup: {}\n",
+               reply.error().message);
+  }
+  return {};
+}
+
+Status VerifyBackup(const fs::path& path, const Passphrase& passphrase) {
+  std::optional<wire::ArchivedCluster> cluster;
+  int64_t record_count = 0;
+  bool has_authority_key = false;
+  SEQSPLIT_RETURN_IF_ERROR(VisitArchiveEntries(path, passphrase, [&](wire::ArchiveEntry& entry) {
+    if (entry.has_cluster()) cluster = entry.cluster();
+    record_count += entry.has_record() ? 1 : 0;
+    has_authority_key |= entry.authority_file().name() == "ca.key";
+    return Status();
+  }));
+  if (!cluster) return MakeError(ErrorCode::kDataCorrupt, "{} names no cluster", path.string());
+  fmt::print("{} is intact: {} records of cluster {:016x} from {:%F %R} UTC, {} the CA's key.\n",
+             path.string(), record_count, cluster->configuration().identity().cluster_id(),
+             fmt::gmtime(cluster->started_unix_ms() / 1000),
+             has_authority_key ? "with" : "without");
+  return {};
+}
+
+CommandAction DefineBackup(CLI::App& parser) {
+  const auto options = std::make_shared<BackupOptions>();
+  CLI::Option* output =
+      parser.add_option("-o,--output", options->output_path,
+                        "The archive; it replaces a file only once it is complete");
+  parser.add_option("--verify", options->verified_path, "Check this archive; needs no cluster")
+      ->excludes(output);
+  const CLI::Option* passphrase_option =
+      parser.add_option("--passphrase-file", options->passphrase_file,
+                        "Its first line encrypts or decrypts the archive");
+  parser
+      .add_option("--retry-timeout-s", options->retry_timeout_s,
+                  "Seconds without progress after which the backup fails")
+      ->check(CLI::Range(0, 86'400))
+      ->capture_default_str();
+  options->client.AddOptions(parser);
+  return [options, passphrase_option]() -> Status {
+    if (options->output_path.empty() && options->verified_path.empty())
+      return MakeError(ErrorCode::kInvalidArgument, "pass --output FILE or --verify FILE");
+    Passphrase passphrase;
+    if (passphrase_option->count() > 0) {
+      SEQSPLIT_ASSIGN_OR_RETURN(passphrase, ReadPassphraseFile(options->passphrase_file));
+    }
+    return options->output_path.empty() ? VerifyBackup(options->verified_path, passphrase)
+                                        : WriteBackup(*options, passphrase);
+  };
+}
+
+const CommandRegistration kBackupCommand({"backup",
+                                          "Write the running cluster's data to one archive",
+                                          DefineBackup});
+
+}  // namespace
+}  // namespace seqsplit

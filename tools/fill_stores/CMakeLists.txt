@@ -1,0 +1,2 @@
+add_executable(fill_stores EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(fill_stores PRIVATE seqsplit_node)

@@ -9,6 +9,7 @@
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/node_options.h"
+#include "cli/release_summary.h"
 #include "cluster/replication/store_directory.h"
 #include "kernels/instruction_set.h"
 #include "net/certificate.h"
@@ -315,6 +316,8 @@ void CheckCluster(Report& report, const ClientOptions& options,
         "Start the machine that has it, or run `seqsplit create-ca` on a member");
   }
   CheckLastBackup(*endpoints);
+  const ReleaseSummary releases = SummarizeReleases(*status);
+  Report::RecommendCheck(releases.problem.empty(), "release " + releases.text, releases.problem);
   Report::RecommendCheck(!status->contains("deadline_warning"), "deadline",
                          status->value("deadline_warning", ""));
   const std::string subject = fmt::format("storage on {} machine{}", storage_machines.size(),

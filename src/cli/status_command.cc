@@ -2,6 +2,7 @@
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/release_summary.h"
 #include "plan/weight_agreement.h"
 
 namespace seqsplit {
@@ -70,6 +71,7 @@ CommandAction DefineStatus(CLI::App& parser) {
                            "RTT-MS", "SESSIONS", "MEMORY-MIB", "URL"}};
     for (const json& node : status["nodes"]) rows.push_back(FormatNode(node, status));
     PrintTable(rows);
+    fmt::print("\nRelease {}.\n", SummarizeReleases(status).text);
     if (const json calibration = status.value("self_calibration", json()); !calibration.is_null()) {
       fmt::print("\n{}\n", calibration.value("summary", ""));
     }

@@ -16,8 +16,6 @@ namespace {
 using asio::use_awaitable;
 using asio::ip::tcp;
 
-// Raised by any change to the frames or messages that an earlier release would misread.
-constexpr uint32_t kProtocolVersion = 7;
 constexpr uint32_t kMaxHelloBytes = 64 << 10;
 // Below TCP's first retransmission of a SYN, so that a healed link is used sooner.
 constexpr std::chrono::milliseconds kConnectTimeout(700);
@@ -175,15 +173,24 @@ std::string Connection::FindRejection() const {
   if (!GetPeerProof().knows_secret && !HasListedKey(trust.member_keys, peer)) {
     return kSecretRejection;
   }
-  if (peer_hello_.protocol_version() != kProtocolVersion) {
-    return fmt::format("protocol versions {} and {} differ", peer_hello_.protocol_version(),
-                       kProtocolVersion);
-  }
+  if (std::string mismatch = FindProtocolMismatch(); !mismatch.empty()) return mismatch;
   if (peer.empty() || (peer == credentials_.node_id &&
                        peer_hello_.peer_address() != credentials_.advertised_address)) {
     return fmt::format("node ID \"{}\" is empty or in use", peer);
   }
   return "";
+}
+
+ProtocolOffer Connection::GetPeerOffer() const {
+  const uint32_t min_version = peer_hello_.min_protocol_version();
+  return {min_version, std::max(min_version, peer_hello_.max_protocol_version()),
+          peer_hello_.release()};
+}
+
+std::string Connection::FindProtocolMismatch() const {
+  return DescribeProtocolMismatch(credentials_.node_id,
+                                  BuildProtocolOffer(credentials_.trust.activated_protocol_version),
+                                  peer_hello_.node_id(), GetPeerOffer());
 }
 
 std::string Connection::GetPeerAddress() const {
@@ -214,7 +221,10 @@ std::string Connection::ComputeProof(const std::string& secret, bool is_from_ser
 }
 
 void Connection::AddIdentity(wire::Hello& hello) const {
-  hello.set_protocol_version(kProtocolVersion);
+  const ProtocolOffer offer = BuildProtocolOffer(credentials_.trust.activated_protocol_version);
+  hello.set_min_protocol_version(offer.min_version);
+  hello.set_max_protocol_version(offer.max_version);
+  hello.set_release(offer.release);
   hello.set_node_id(credentials_.node_id);
   hello.set_peer_address(credentials_.advertised_address);
   hello.set_is_address_detected(credentials_.is_address_detected);

@@ -62,6 +62,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Also valid after Close.
   PeerProof GetPeerProof() const;
 
+  ProtocolOffer GetPeerOffer() const;
+  // FindRejection returns this for a peer that is authenticated and shares no protocol version.
+  std::string FindProtocolMismatch() const;
+
   // Returns the HOST:PORT at which this node can dial the authenticated peer.
   std::string GetPeerAddress() const;
 

@@ -128,6 +128,21 @@ class TlsTransport final : public Transport {
     return proofs;
   }
 
+  std::map<std::string, ProtocolOffer> ListProtocolOffers() const override {
+    std::map<std::string, ProtocolOffer> offers;
+    for (const auto& [node, peer] : peers_) {
+      if (peer.offer.max_version > 0) offers[node] = peer.offer;
+    }
+    return offers;
+  }
+
+  uint32_t GetProtocolVersion(const std::string& node) const override {
+    const auto peer = peers_.find(node);
+    return std::max(
+        BuildProtocolOffer(state_.credentials.trust.activated_protocol_version).min_version,
+        peer == peers_.end() ? 0 : peer->second.offer.min_version);
+  }
+
   std::set<std::string> ListSourceHosts() const override {
     std::set<std::string> hosts;
     for (const auto& [node, peer] : peers_) {
@@ -169,6 +184,7 @@ class TlsTransport final : public Transport {
     std::array<std::shared_ptr<ChannelSender>, kChannelCount> senders;
     std::array<std::shared_ptr<Connection>, kChannelCount> inbound;
     std::shared_ptr<Connection> latest_connection;  // Of any channel and direction.
+    ProtocolOffer offer;
   };
 
   bool IsRemoved(const std::string& node) const {
@@ -181,6 +197,7 @@ class TlsTransport final : public Transport {
     const auto entry = peers_.find(node);
     if (entry == peers_.end()) return;
     Peer& peer = entry->second;
+    peer.offer = connection->GetPeerOffer();
     const PeerProof proof = connection->GetPeerProof();
     const auto previous = std::exchange(peer.latest_connection, connection);
     if (previous && previous->GetPeerProof() == proof) return;
@@ -306,6 +323,9 @@ class TlsTransport final : public Transport {
       is_authenticated = connection->FindRejection().empty();
     } catch (const RejectionError& rejection) {
       state_.LogRejection(fmt::format("rejected a node at {}: {}", remote_host, rejection.what()));
+      const auto peer = peers_.find(connection->GetPeerHello().node_id());
+      if (peer != peers_.end() && rejection.what() == connection->FindProtocolMismatch())
+        peer->second.offer = connection->GetPeerOffer();
     } catch (const std::runtime_error& failure) {
       spdlog::debug("handshake with {}: {}", remote_host, failure.what());
     }

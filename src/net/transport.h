@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/send_order.h"
 #include "net/address.h"
+#include "net/protocol_version.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
@@ -57,7 +58,8 @@ struct PeerTrust {
   // By cluster ID, the `successor_tokens` of the clusters that this one was restored from. Their
   // nodes are rejected. Those under ID 0 are proved to every peer that has a wrong secret.
   std::map<uint64_t, std::vector<std::string>> predecessor_tokens;
-  bool has_lease = false;  // The secrets and keys are then those of a majority.
+  bool has_lease = false;                   // The secrets and keys are then those of a majority.
+  uint32_t activated_protocol_version = 0;  // A peer with only earlier ones is rejected.
 
   bool operator==(const PeerTrust&) const = default;
 };
@@ -150,6 +152,10 @@ class Transport {
 
   virtual std::vector<std::string> ListConnectedPeers() const = 0;
   virtual std::map<std::string, PeerProof> ListPeerProofs() const = 0;
+  // Returns the latest offer of each peer, also of one that was rejected for it.
+  virtual std::map<std::string, ProtocolOffer> ListProtocolOffers() const = 0;
+  // Returns the protocol version in which to send to `peer`: the lowest that both nodes offer.
+  virtual uint32_t GetProtocolVersion(const std::string& peer) const = 0;
   // Returns the source addresses of the control connections to the peers.
   virtual std::set<std::string> ListSourceHosts() const = 0;
   virtual std::map<std::string, PeerTraffic> GetTraffic() const = 0;

@@ -9,6 +9,7 @@
 
 #include "cluster/predecessors.h"
 #include "node/administration.h"
+#include "node/peers/protocol_activation.h"
 #include "node/storage/store_origin.h"
 
 namespace seqsplit {
@@ -145,6 +146,7 @@ void CoreDriver::SynchronizeMembers() {
     trust.reported_removals = ListCatalogRemovals(core_);
   trust.predecessor_tokens =
       ParsePredecessorTokens(core_.ListRegistryEntries(std::string(kPredecessorKeyPrefix)));
+  trust.activated_protocol_version = ReadActivatedProtocolVersion(core_);
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {
     transport.SetTrust(trust);

@@ -32,6 +32,7 @@
 #include "node/peers/embedding_exchange.h"
 #include "node/peers/link_prober.h"
 #include "node/peers/memory_limit_exchange.h"
+#include "node/peers/protocol_activation.h"
 #include "node/peers/vocabulary_exchange.h"
 #include "node/storage/set_aside_monitor.h"
 #include "node/storage/store_retry.h"
@@ -110,6 +111,8 @@ class RunningNode final : public Node {
                                  *selection_, [this] { return DescribeShell(); }},
         std::move(core_settings), std::move(store), memory_budget.engine_reserve_bytes);
     needs_store_retry_ = opened_store.HasTransientOpenFailure();  // The driver has loaded it.
+    SEQSPLIT_RETURN_IF_ERROR(CheckActivatedProtocolVersion(driver_->GetCore()));
+    protocol_activation_.emplace(driver_->GetCore(), network_->GetTransport(), GetService());
     prober_ = std::make_unique<LinkProber>(
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
@@ -169,6 +172,7 @@ class RunningNode final : public Node {
       UpdateSelection();
       model_rollout_->UpdateRegistry(GetModelIdentity());
       document_expiry_->UpdateRegistry();
+      protocol_activation_->UpdateRegistry();
       self_calibration_->UpdateJob(perplexity_check_->IsPlausible());
       deadline_check_.UpdateWarning(driver_->GetCore());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
@@ -381,6 +385,7 @@ class RunningNode final : public Node {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
     fields["set_aside_stores"] = set_aside_monitor_->DescribeStores();
+    fields["protocol"] = protocol_activation_->DescribeVersions();
     fields["needs_ca_key"] = !settings_.certificate_hosts.empty();
     fields["has_ca_key"] = certificates_->IsAuthorityHolder();
     if (!model_error_.empty()) fields["model_error"] = model_error_;
@@ -467,6 +472,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelServer> model_server_;
   std::unique_ptr<PerplexityCheck> perplexity_check_;
   std::optional<ModelRollout> model_rollout_;
+  std::optional<ProtocolActivation> protocol_activation_;
   std::optional<CalibrationDocumentExpiry> document_expiry_;
   std::unique_ptr<SelfCalibration> self_calibration_;
   ModelDryRun model_dry_run_;

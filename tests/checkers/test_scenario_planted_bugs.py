@@ -6,13 +6,9 @@ Most of these bugs cost only time, so no checker of the promises would report th
 import subprocess
 
 import pytest
+from patched_build import ROOT_DIRECTORY
 
-from checkers.test_simulator_planted_bugs import (
-    ROOT_DIRECTORY,
-    PlantedBug,
-    compile_patched_copy,
-    link_simulator,
-)
+from checkers.test_simulator_planted_bugs import PlantedBug, build_simulator
 
 SCENARIO_DIRECTORY = ROOT_DIRECTORY / "src/simulator/scenarios"
 
@@ -51,7 +47,7 @@ PLANTED_BUGS = {
 @pytest.mark.parametrize("scenario_name", PLANTED_BUGS)
 def test_scenario_reports_planted_bug(scenario_name, tmp_path):
     bug = PLANTED_BUGS[scenario_name]
-    executable_path = link_simulator(compile_patched_copy(bug, tmp_path))
+    executable_path = build_simulator(bug, tmp_path)
     scenario_path = SCENARIO_DIRECTORY / f"{scenario_name}.scenario"
     result = subprocess.run(
         [executable_path, "--scenario", scenario_path], capture_output=True, text=True

@@ -1,20 +1,12 @@
-"""Plants one bug at a time in a copy of a source file, and expects the simulator to report it.
+"""Plants one bug at a time in a copy of a source file, and expects the simulator to report it."""
 
-The copy is compiled with the build's own command and linked ahead of the static libraries, so it
-replaces the original object file.
-"""
-
-import json
 import re
-import shlex
 import subprocess
-from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+from patched_build import compile_patched_copy, link_program
 
-ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
-BUILD_DIRECTORY = ROOT_DIRECTORY / "build"
 MAX_SEED_COUNT = 300
 
 
@@ -157,32 +149,9 @@ PLANTED_BUGS = {
 }
 
 
-def compile_patched_copy(bug, directory):
-    source_path = ROOT_DIRECTORY / "src" / bug.path
-    text = source_path.read_text()
-    assert text.count(bug.original) == 1, f"update the planted bug: {bug.path} has changed"
-    copy_path = directory / source_path.name
-    copy_path.write_text(text.replace(bug.original, bug.replacement))
-
-    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
-    command = shlex.split(next(e for e in entries if e["file"] == str(source_path))["command"])
-    object_path = directory / "patched.o"
-    command[command.index("-o") + 1] = str(object_path)
-    command[command.index("-c") + 1] = str(copy_path)
-    subprocess.run([*command, "-O0"], cwd=BUILD_DIRECTORY, check=True)
-    return object_path
-
-
-def link_simulator(object_path):
-    build_commands = subprocess.check_output(
-        ["ninja", "-t", "commands", "-s", "bin/simulate"], cwd=BUILD_DIRECTORY, text=True
-    )
-    executable_path = object_path.with_name("simulate")
-    link_command = build_commands.replace(
-        "-o bin/simulate", shlex.join([str(object_path), "-o", str(executable_path)])
-    )
-    subprocess.run(link_command, shell=True, cwd=BUILD_DIRECTORY, check=True)
-    return executable_path
+def build_simulator(bug, directory):
+    object_path = compile_patched_copy(bug.path, {bug.original: bug.replacement}, directory)
+    return link_program("simulate", [object_path])
 
 
 def generate_violations(executable_path, fault_name):
@@ -207,7 +176,7 @@ def generate_violations(executable_path, fault_name):
 @pytest.mark.parametrize("bug_name", PLANTED_BUGS)
 def test_simulator_reports_planted_bug(bug_name, tmp_path):
     bug = PLANTED_BUGS[bug_name]
-    executable_path = link_simulator(compile_patched_copy(bug, tmp_path))
+    executable_path = build_simulator(bug, tmp_path)
     violations = []
     for violation in generate_violations(executable_path, bug.fault_name):
         if re.match(rf"seed \d+: \[({bug.expected_checker})\]", violation):

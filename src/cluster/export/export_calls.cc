@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "cluster/protocol_key.h"
+
 namespace seqsplit {
 namespace {
 
@@ -77,7 +79,8 @@ wire::ExportPage ExportCalls::BuildRegistryPage() const {
   for (auto& [key, value] : context_.catalog.ListRegistry("")) {
     if (key.starts_with(kDeletedKeyPrefix)) key.erase(0, kDeletedKeyPrefix.size());
     const wire::CatalogEntry* entry = context_.catalog.Find(wire::CatalogEntry::REGISTRY, key);
-    if (entry != nullptr && !HasSecret(*entry) && key != kLastBackupKey)
+    if (entry != nullptr && !HasSecret(*entry) && key != kLastBackupKey &&
+        key != kProtocolVersionKey)
       *page.add_catalog_entries() = *entry;
   }
   page.set_next_cursor(fmt::format("{}0", kMarkerCursorPrefix));

@@ -36,6 +36,10 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A bulk deletion missed records because it compared clocks](bulk-deletion-without-clocks.md)
 - [A delivered record was deleted, and a deleted prompt returned](attempts-of-an-idempotency-key.md)
 - [A key's votes expired before its resumed record](votes-expired-before-record.md)
+- [OpenAI's SDK repeated a request that could still run](sdk-repeated-final-errors.md)
+- [A replay and a delayed rotation outlived a revocation](replay-outlived-revocation.md)
+- [A deleted turn stayed in later turns, and the reply did not say so](deleted-turn-in-later-turns.md)
+- [An admin read a person's records by rotating their key](rotation-opened-records.md)
 - [An abandoned rotation undid a revocation](rotation-after-revocation.md)
 - [An admin could choose a guessable key](guessable-own-key.md)
 - [`sudo seqsplit restore` left a store that the service could not open](restore-as-root.md)

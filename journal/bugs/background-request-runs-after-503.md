@@ -12,4 +12,4 @@ which reply it gave. A further round, such as a confirmation or a vote, only mak
 
 **Cost.** The reply can be up to 15 s later than the deadline.
 
-**Tests.** `test_request_waits_past_its_deadline_for_its_first_commit`. The expected failure `test_background_request_does_not_run_after_a_503_of_a_cut_off_gateway` also checks the message.
+**Tests.** `test_request_waits_past_its_deadline_for_its_first_commit`. `test_background_request_that_runs_after_a_503_forbids_a_retry` checks the message.

@@ -6,16 +6,12 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 |---|---|
 | A flipped activation | A checksum shows that data is unchanged since it was written. An activation is computed and used within one pass, and a flip before its checksum, or in a register, gives a valid value. Only a second computation detects that. `verify` is one, and doing it before each token would double all work |
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
-| An admin's rotation | No design keeps both promises; see [below](#an-admins-rotation) |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
-| A background request that runs after a 503 | Its node cannot tell a lost write from a lost acknowledgement ([background-request-runs-after-503.md](background-request-runs-after-503.md)) |
-| A replay after a revocation | Found by the core tester. One batch of tokens is sent without a check of the key. A check every 64 KiB passed its test too late for this release |
 | True amounts beside "both" or "without changing"; comments | Found by the tester of the clients' fixes. The misses came with the fixes of false matches, which are the worse error. The index of former text still has comments. Not attempted. A quotation with its comment has no test |
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
 | White text in an `.mht` file | Came with the fix that applies its style sheets. Chromium saves a variable's background as empty declarations, which count as none. Not attempted |
 | An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
-| A deleted turn | A later turn's prompt contains it, and that record's ID and replay depend on the prompt. Erasing it means deleting records that nobody asked to delete |
 | A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
@@ -36,26 +32,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
-
-## An admin's rotation
-
-The manual promises that a rotation gives a person their records back, also after their key was lost or revoked, and that an admin cannot read them. No design keeps both.
-
-Take two runs that are equal until an admin rotates Ana's key. In the first, Ana has lost her key, the admin hands her the new one, and she reads a record. In the second, the admin keeps the
-new key and sends the same bytes from the same address. Ana has no secret but the reply that the admin also has, so the admin can do that. The cluster gets the same inputs in both runs, and
-gives the same reply. A 200 breaks the second promise, and any other reply breaks the first. So a design has to give Ana a secret that the admin never had, and that she cannot lose.
-
-| Design | Fails because |
-|---|---|
-| The new key opens earlier records only together with an earlier key | A lost key loses the records, and a leaked one still opens them for the admin. The admin also saw Ana's first key, when creating it |
-| Records are encrypted with the person's key | The same, and a rotation cannot encrypt them again without the old key |
-| A recovery code at the key's creation | It reaches Ana through the admin. Existing people have none |
-| A passphrase that Ana sets | Whoever has the key can set it, so the admin can be first. It is lost like a key, and a reset by the admin is the same rotation. Programs and existing people have none |
-| A one-time link in place of the new key | The admin can open it. The cluster has no channel of its own to a person, such as mail |
-| A second admin has to agree | An admin can create a second admin key |
-| A rotation deletes the records, or leaves them with the old key | It breaks the first promise, and loses records |
-
-None was built. A rotation leaves traces: the person's own key stops working at once, and their `rotation_count` rises. For a person whose key was revoked, the count and the list of keys are the only ones.
 
 ## Gemma's outliers
 

@@ -83,8 +83,16 @@ class Client:
         """Stops generation and returns the record."""
         return self.request_json("POST", _get_record_path(response_id) + "/cancel")
 
-    def delete_record(self, response_id: str) -> dict[str, Any]:
-        return self.request_json("DELETE", _get_record_path(response_id))
+    def delete_record(
+        self, response_id: str, *, delete_later_turns: bool = False
+    ) -> dict[str, Any]:
+        """Deletes a record. The reply's `later_turns` names the records that contain its text."""
+        query = "?later_turns=delete" if delete_later_turns else ""
+        return self.request_json("DELETE", _get_record_path(response_id) + query)
+
+    def get_account(self) -> dict[str, Any]:
+        """Returns the key's holder. `handover_count` counts the keys to their earlier records."""
+        return self.request_json("GET", "/v1/me")
 
     def request_json(
         self, method: str, path: str, body: Mapping[str, Any] | None = None

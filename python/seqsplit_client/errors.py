@@ -15,6 +15,7 @@ class ApiError(ClientError):
         self.message = message
         self.retry_after_s = retry_after_s
         self.suggested_deadline_ms: int | None = None  # For the code "deadline_unreachable".
+        self.forbids_retry = False  # The reply has `x-should-retry: false`.
 
 
 class BusyError(ApiError):

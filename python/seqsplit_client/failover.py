@@ -32,6 +32,8 @@ def _add_jitter(delay_s: float) -> float:
 def _is_final(error: Exception) -> bool:
     if not isinstance(error, ApiError):
         return False
+    if error.forbids_retry:
+        return True
     if error.code == "http_error":
         return error.status < http.client.INTERNAL_SERVER_ERROR
     return error.code not in ("unavailable", "too_many_connections")

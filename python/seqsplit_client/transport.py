@@ -42,7 +42,9 @@ def _read_api_error(response: http.client.HTTPResponse) -> ApiError:
         error = dict(json.load(response)["error"])
     except (ValueError, KeyError, TypeError):  # A proxy's error page.
         error = {"code": "http_error", "message": response.reason}
-    return build_api_error(response.status, error, response.getheader("Retry-After", ""))
+    api_error = build_api_error(response.status, error, response.getheader("Retry-After", ""))
+    api_error.forbids_retry = response.getheader("x-should-retry") == "false"
+    return api_error
 
 
 class Transport:

@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -89,6 +90,18 @@ json BuildDocumentParts(std::span<PromptDocument> documents) {
   return parts;
 }
 
+// The command stores no dismissal, so it repeats the notice for a fixed time.
+void PrintHandoverNotice(const ClusterEndpoints& endpoints) {
+  constexpr std::chrono::days kNoticeDuration(30);
+  const json account = RequestJson(endpoints, {.path = "/v1/me"}).value_or(json::object());
+  const std::time_t unix_s = account.value("last_handover_unix_ms", int64_t{0}) / 1000;
+  if (std::chrono::seconds(std::time(nullptr) - unix_s) > kNoticeDuration) return;
+  fmt::print(
+      stderr,
+      "seqsplit: on {:%F}, an administrator ({}) received a key that opens your earlier records\n",
+      fmt::localtime(unix_s), account.value("last_handover_admin_id", ""));
+}
+
 Status AskQuestion(const AskOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
   FailoverOptions failover{.api_key = endpoints.api_key,
@@ -123,6 +136,7 @@ Status AskQuestion(const AskOptions& options) {
                                                   printer.GetResponseId(), kSourceCount)});
   if (sources) {
     printer.PrintSources(*sources, documents);
+    PrintHandoverNotice(endpoints);
   } else {
     fmt::print(stderr, "seqsplit: quotations and section numbers were not checked: {}\n",
                sources.error().message);

@@ -70,7 +70,13 @@ Status RotateKey(const ClusterEndpoints& endpoints, const std::string& id, json 
     if (person_id == caller.value("person_id", ""))
       return RotateOwnKey(endpoints, format_path(person_id), body);
   }
-  return IssueKey(endpoints, format_path(id), body);
+  SEQSPLIT_RETURN_IF_ERROR(IssueKey(endpoints, format_path(id), body));
+  fmt::print(stderr, "{}\n",
+             body.contains("hand_over_records")
+                 ? "The key opens the person's earlier records. They are told so when they sign in."
+                 : "The key opens none of the person's earlier records, which stay stored. For a "
+                   "key that does, repeat this with --hand-over-records.");
+  return {};
 }
 
 // Each of `selectors` is a key's ID, a person's ID or a name. Without any, every key is confirmed.
@@ -131,10 +137,12 @@ CommandAction DefineKeys(CLI::App& parser) {
           "--metrics", [options] { options->body["role"] = "metrics"; },
           "Let the key read /metrics and nothing else")
       ->excludes("--admin");
-  CLI::App* rotate =
-      parser.add_subcommand("rotate", "Replace a person's key; they keep their records");
+  CLI::App* rotate = parser.add_subcommand("rotate", "Replace a person's key");
   rotate->add_option("id", options->id, "An ID from `keys list` or `people list`")->required();
   add_field(rotate, "--group", "The person's new group, or \"\" for none; default: unchanged");
+  rotate->add_flag_callback(
+      "--hand-over-records", [options] { options->body["hand_over_records"] = true; },
+      "Let the new key open the person's earlier records. They are told so when they sign in");
   CLI::App* revoke = parser.add_subcommand("revoke", "Revoke a key for good; its records stay");
   revoke->add_option("id", options->id, "The ID that `keys list` shows")->required();
   CLI::App* confirm =

@@ -104,6 +104,7 @@ struct ListRecordsCall {
   std::optional<int64_t> cursor_created_unix_ms;
   int limit = kMaxListedRecordCount;
   std::string prompt_key;  // If set, only records with this PromptTime::prompt_key are listed.
+  std::string first_message_key;  // Likewise for EarlierTurns::first_message_key.
 };
 
 // The registry is a small map that every node holds: API keys, removed nodes, cluster settings. The
@@ -238,7 +239,7 @@ inline constexpr char kReplacedModelMessage[] =
 struct RecordListEntry {
   std::string response_id;
   int64_t created_unix_ms = 0;
-  // A JSON object with the keys "model", "metadata" and "prompt_time" of the header's api_metadata.
+  // A JSON object with the keys of the header's api_metadata that ParseListedMetadata selects.
   std::string listed_metadata = "{}";
   std::optional<int64_t> expires_unix_ms;  // The end of its retention period, if that is limited.
 };
@@ -289,6 +290,7 @@ struct CallFailed {
   Error error;
   Duration retry_after{0};         // Set with kBusy and kUnavailable.
   Duration suggested_deadline{0};  // Set with kDeadlineUnreachable.
+  bool is_repeat_unsafe = false;   // The call can still run, and a repeat would run too.
 };
 
 using ClientEvent = std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced,

@@ -1,5 +1,6 @@
 #include "cluster/listed_metadata.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
@@ -8,22 +9,55 @@ namespace seqsplit {
 
 using nlohmann::json;
 
+namespace {
+
+// Returns an empty key for a record without earlier turns.
+std::string FindLegacyFirstMessageKey(const std::string& api_metadata) {
+  if (!api_metadata.contains(R"("role":"assistant")")) return "";
+  try {
+    const json metadata = json::parse(api_metadata);
+    for (const json& message : metadata.at("messages")) {
+      if (message.at("role") == "system") continue;
+      const size_t printed_byte_count =
+          message.value("is_rewritten", false) ? 0 : message.value("byte_count", size_t{0});
+      return FormatLegacyFirstMessageKey(message.value("literal", "").size() + printed_byte_count +
+                                         message.value("suffix", "").size());
+    }
+  } catch (const json::exception&) {
+    return "";
+  }
+  return "";
+}
+
+}  // namespace
+
+std::string FormatLegacyFirstMessageKey(size_t byte_count) {
+  return fmt::format("{} bytes", byte_count);
+}
+
 ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
   wire::ResponseHeader header;
   if (!header.ParseFromString(serialized_header)) return {};
-  return ParseListedMetadata(header.api_metadata());
+  ListedMetadata listed = ParseListedMetadata(header.api_metadata());
+  if (listed.first_message_hash == 0)
+    listed.first_message_hash = HashPromptKey(FindLegacyFirstMessageKey(header.api_metadata()));
+  return listed;
 }
 
 ListedMetadata ParseListedMetadata(const std::string& api_metadata) {
   const auto is_listed = [](int depth, json::parse_event_t event, const json& key) {
     return depth != 1 || event != json::parse_event_t::key || key == "model" || key == "metadata" ||
-           key == "prompt_time";
+           key == "prompt_time" || key == "rotation_count" || key == "earlier_turns";
   };
   json listed = json::parse(api_metadata, is_listed, /*allow_exceptions=*/false);
   if (!listed.is_object()) return {};
   ListedMetadata result{.json = listed.dump()};
   if (json& time = listed["prompt_time"]; time.is_object() && time["prompt_key"].is_string()) {
     result.prompt_key_hash = HashPromptKey(time["prompt_key"].get<std::string>());
+  }
+  if (json& turns = listed["earlier_turns"];
+      turns.is_object() && turns["first_message_key"].is_string()) {
+    result.first_message_hash = HashPromptKey(turns["first_message_key"].get<std::string>());
   }
   if (json& user = listed["metadata"]; user.is_object() && user["conversation"].is_string()) {
     result.conversation_hash = HashConversation(user["conversation"].get<std::string>());

@@ -10,10 +10,11 @@ namespace seqsplit {
 
 // What lists need of a header's api_metadata, the rest of which can have megabytes.
 struct ListedMetadata {
-  std::string json = "{}";         // As in RecordListEntry.
-  uint64_t prompt_key_hash = 0;    // As in wire::RecordMetadata.
-  uint64_t conversation_hash = 0;  // As in wire::RecordMetadata.
-  bool has_turn_index = false;     // As in wire::RecordMetadata.
+  std::string json = "{}";          // As in RecordListEntry.
+  uint64_t prompt_key_hash = 0;     // As in wire::RecordMetadata.
+  uint64_t conversation_hash = 0;   // As in wire::RecordMetadata.
+  uint64_t first_message_hash = 0;  // As in wire::RecordMetadata.
+  bool has_turn_index = false;      // As in wire::RecordMetadata.
 };
 
 // Returns default values if `serialized_header` or its api_metadata is invalid.
@@ -21,6 +22,10 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header);
 
 // The same for a header's api_metadata, or for ListedMetadata::json.
 ListedMetadata ParseListedMetadata(const std::string& api_metadata);
+
+// A record of a release up to 0.2.4 has no `first_message_key`. If it has earlier turns, it is
+// listed under this key of the size of its first message that is not a system message.
+std::string FormatLegacyFirstMessageKey(size_t byte_count);
 
 // True if the header's api_metadata names the flex tier.
 bool IsFlexResponse(const wire::ResponseHeader& header);

@@ -19,6 +19,7 @@ namespace {
 // voter state, purges and each record's retention period. Version 4 moves the records to encrypted
 // tables; see legacy_tables.h.
 constexpr int64_t kSchemaVersion = 5;
+constexpr int64_t kTableSchemaVersion = 4;  // The first with the current tables.
 
 template <typename Operation>
 bool HasOperation(const StoreCommand& command) {
@@ -88,10 +89,10 @@ struct RecordStore::State {
           "PRAGMA temp_store = MEMORY", "PRAGMA cell_size_check = ON", "BEGIN EXCLUSIVE"}) {
       SEQSPLIT_RETURN_IF_ERROR(state->database.Execute(sql));
     }
-    if (version < kSchemaVersion) {
+    if (version < kTableSchemaVersion) {
       SEQSPLIT_RETURN_IF_ERROR(state->tables.Create());
       SEQSPLIT_RETURN_IF_ERROR(
-          state->database.Execute(fmt::format("PRAGMA user_version = {}", kSchemaVersion)));
+          state->database.Execute(fmt::format("PRAGMA user_version = {}", kTableSchemaVersion)));
     }
     SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("COMMIT"));
     // A process that was killed can leave a transaction in the log that was never synced, or erased
@@ -101,6 +102,13 @@ struct RecordStore::State {
     SEQSPLIT_RETURN_IF_ERROR(state->tables.LoadKeys(key_path));
     SEQSPLIT_ASSIGN_OR_RETURN(state->has_erased_rows_in_log,
                               MigrateLegacyTables(state->database, state->tables));
+    if (version < kSchemaVersion) {
+      SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("BEGIN"));
+      SEQSPLIT_RETURN_IF_ERROR(state->tables.AddFirstMessageHashes());
+      SEQSPLIT_RETURN_IF_ERROR(
+          state->database.Execute(fmt::format("PRAGMA user_version = {}", kSchemaVersion)));
+      SEQSPLIT_RETURN_IF_ERROR(state->database.Execute("COMMIT"));
+    }
     state->EraseLog();
     SEQSPLIT_RETURN_IF_ERROR(state->database.ReplaceLogId());
     return state;

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "cluster/listed_metadata.h"
 #include "plan/record.pb.h"
 #include "store/row_table.h"
 #include "store/rows.pb.h"
@@ -275,6 +276,32 @@ TEST_F(RecordStoreTest, SummaryOfAnEarlierReleaseGetsItsTurnIndexFlag) {
     EXPECT_TRUE(summary.metadata().has_has_turn_index());
     EXPECT_EQ(summary.metadata().has_turn_index(),
               summary.metadata().response_id() == "turn_index");
+  }
+}
+
+TEST_F(RecordStoreTest, FollowUpOfSchema4GetsItsFirstMessageHash) {
+  wire::ResponseHeader header;
+  header.set_api_metadata(R"({"messages":[{"role":"system","byte_count":9},)"
+                          R"({"role":"user","byte_count":4,"suffix":" "},{"role":"assistant"}]})");
+  WriteStoredRecord write = MakeWrite("a", 0, 1);
+  write.request.mutable_copy()->set_header(header.SerializeAsString());
+  Execute(write);
+  for (const int schema_version : {5, 4}) {
+    store_.reset();
+    {
+      Database database = Database::Open(GetPath()).value();
+      RowTable summaries(database, "record_summaries");
+      wire::SummaryRow row;
+      ASSERT_TRUE(row.ParseFromString(summaries.Find("a").value().value()));
+      // The hash is the only private field, and takes 10 bytes.
+      if (schema_version == 5)
+        row.mutable_private_fields()->resize(row.private_fields().size() - 10);
+      ASSERT_TRUE(summaries.Put("a", 0, row.SerializeAsString()));
+      ASSERT_TRUE(database.Execute(fmt::format("PRAGMA user_version = {}", schema_version)));
+    }
+    Reopen();
+    EXPECT_EQ(store_->LoadSnapshot().records.at(0).metadata().first_message_hash(),
+              schema_version == 5 ? 0 : HashPromptKey(FormatLegacyFirstMessageKey(5)));
   }
 }
 

@@ -29,6 +29,7 @@ wire::RecordMetadata TakePrivateFields(wire::RecordMetadata& metadata) {
   fields.set_principal(metadata.principal());
   fields.set_idempotency_key(metadata.idempotency_key());
   fields.set_prompt_key_hash(metadata.prompt_key_hash());
+  fields.set_first_message_hash(metadata.first_message_hash());
   fields.set_conversation_hash(metadata.conversation_hash());
   if (metadata.has_context_erasure())
     *fields.mutable_context_erasure() = metadata.context_erasure();
@@ -36,6 +37,7 @@ wire::RecordMetadata TakePrivateFields(wire::RecordMetadata& metadata) {
   metadata.clear_principal();
   metadata.clear_idempotency_key();
   metadata.clear_prompt_key_hash();
+  metadata.clear_first_message_hash();
   metadata.clear_conversation_hash();
   return fields;
 }
@@ -155,6 +157,27 @@ Status StoreTables::ImportRecord(wire::RecordSummary summary,
   return PutSummary(record);
 }
 
+Status StoreTables::AddFirstMessageHashes() {
+  std::vector<std::pair<std::string, uint64_t>> hashes;
+  SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const StoredRecord record, DecodeSummary(value));
+    if (!record.key) return {};
+    const std::string& response_id = record.summary.metadata().response_id();
+    // A damaged header is reported when it is read.
+    const std::string header = ReadDecryptedValue(headers_, response_id, *record.key).value_or("");
+    if (const uint64_t hash = ExtractListedMetadata(header).first_message_hash; hash != 0)
+      hashes.emplace_back(response_id, hash);
+    return {};
+  }));
+  for (const auto& [response_id, hash] : hashes) {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::optional<StoredRecord> record, FindRecord(response_id));
+    if (!record) continue;
+    record->summary.mutable_metadata()->set_first_message_hash(hash);
+    SEQSPLIT_RETURN_IF_ERROR(PutSummary(*record));
+  }
+  return {};
+}
+
 Result<StoreTables::StoredRecord> StoreTables::DecodeSummary(std::string_view value) {
   wire::SummaryRow row;
   SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
@@ -224,6 +247,7 @@ Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
   wire::RecordMetadata& metadata = *record.summary.mutable_metadata();
   ListedMetadata listed = ExtractListedMetadata(header);
   metadata.set_prompt_key_hash(listed.prompt_key_hash);
+  metadata.set_first_message_hash(listed.first_message_hash);
   metadata.set_conversation_hash(listed.conversation_hash);
   if (listed.conversation_hash != 0) metadata.set_has_turn_index(listed.has_turn_index);
   SEQSPLIT_RETURN_IF_ERROR(

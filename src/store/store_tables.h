@@ -38,6 +38,9 @@ class StoreTables {
   Status ImportRecord(wire::RecordSummary summary, const std::optional<std::string>& header,
                       std::map<int64_t, std::string> token_rows);
 
+  // Migrates the summaries from schema 4 to 5.
+  Status AddFirstMessageHashes();
+
  private:
   struct StoredRecord {
     wire::RecordSummary summary;
@@ -52,7 +55,7 @@ class StoreTables {
   // Gives a released summary the private fields of `source` that find it by its idempotency key and
   // its conversation.
   Status AddKeyFields(const wire::RecordMetadata& source, StoredRecord& record);
-  // Also sets the summary's prompt_key_hash and conversation_hash.
+  // Also sets the summary's hashes.
   Status PutHeader(StoredRecord& record, const std::string& header);
 
   Status WriteRecord(const wire::WriteRequest& request, StoreEvent& event);

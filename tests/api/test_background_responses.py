@@ -43,7 +43,7 @@ def test_response_stops_from_a_revocation_until_a_rotation(start_cluster):
     while time.monotonic() < end_time:
         assert count_sessions(node) == 0
         time.sleep(0.1)
-    node.request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
+    node.request_json(f"/v1/admin/keys/{key['id']}/rotate", {"expected_rotation_count": 1})
     wait_until(lambda: count_sessions(node) > 0)
 
 
@@ -57,10 +57,13 @@ def test_request_that_is_refused_during_its_first_commit_does_not_run(start_clus
         node.complete_chat()
         replica.send_signal(signal.SIGSTOP)
         try:
-            reply = node.request_json("/v1/responses", BODY | {"deadline_ms": 1000}, 503)
+            with node.open_url("/v1/responses", BODY | {"deadline_ms": 1000}) as response:
+                message = json.load(response)["error"]["message"]
         finally:
             replica.send_signal(signal.SIGCONT)
-        return re.search("not stored by|can store the answer", reply["error"]["message"])
+        assert response.status == 503
+        assert (response.headers["x-should-retry"] == "false") == ("can still run" in message)
+        return re.search("not stored by|can store the answer", message)
 
     assert "can still run" in wait_until(is_refused_during_commit).string
     end_time = time.monotonic() + 8  # A replica polls a stalled response within 6 s.

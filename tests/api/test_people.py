@@ -34,7 +34,9 @@ def test_rotated_key_keeps_the_records_even_after_a_revocation(cluster):
     people = cluster.run_command("people", "list").stdout
     assert re.search(f'{first_key["id"]} +revoked +"Ana"', people) and second_id not in people
 
-    third_key = cluster.run_command("keys", "rotate", second_id, "--group", "tax").stdout.strip()
+    third_key = cluster.run_command(
+        "keys", "rotate", second_id, "--group", "tax", "--hand-over-records"
+    ).stdout.strip()
     person = node.request_json("/v1/me", api_key=third_key)
     assert (person["person_id"], person["group"]) == (first_key["id"], "tax")
     records = node.request_json("/v1/records", api_key=third_key)["data"]

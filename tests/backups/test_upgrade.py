@@ -180,7 +180,7 @@ def test_holder_of_a_revoked_key_is_a_person_with_records(upgraded):
     cluster, expected = upgraded
     key_id = expected["keys"]["Revoked"]["id"]
     assert key_id in cluster.run_command("people", "list").stdout
-    api_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
+    api_key = cluster.run_command("keys", "rotate", key_id, "--hand-over-records").stdout.strip()
     assert len(cluster.nodes[1].request_json("/v1/records", api_key=api_key)["data"]) == 1
     cluster.run_command("people", "purge", key_id)
     assert key_id not in cluster.run_command("people", "list").stdout

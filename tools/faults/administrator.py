@@ -39,11 +39,11 @@ class Administrator:
             else:
                 self._revoke_key(key, "DELETE", f"{KEYS_PATH}/{key['id']}")
 
-    def _revoke_key(self, key: Event, method: str, path: str) -> Event:
+    def _revoke_key(self, key: Event, method: str, path: str, body: Event | None = None) -> Event:
         """Returns the reply, which stays out of the history because it can contain a key."""
         reply: Event = {}
         with self._recorder.record_event("revocation", key_id=key["id"], path=path):
-            reply = self._client.request_json(method, path)
+            reply = self._client.request_json(method, path, body)
         self.revoked_keys.append(key)
         return reply
 
@@ -54,7 +54,9 @@ class Administrator:
             body = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1}
             client = self._recorder.create_client(key["api_key"])
             response_id = client.request_json("POST", "/v1/chat/completions", body)["id"]
-        new_key = self._revoke_key(key, "POST", f"{KEYS_PATH}/{key['id']}/rotate")
+        new_key = self._revoke_key(
+            key, "POST", f"{KEYS_PATH}/{key['id']}/rotate", {"hand_over_records": True}
+        )
         if response_id:
             with self._recorder.record_event("rotated_read", response_id=response_id):
                 self._recorder.create_client(new_key["api_key"]).get_record(response_id)

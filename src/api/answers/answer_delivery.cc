@@ -27,6 +27,28 @@ void DeleteUnstoredRecord(ClusterService& cluster, const wire::ResponseHeader& h
                     [](const ClientEvent&) {});
 }
 
+Awaitable<void> SendPartUnlessRevoked(RevocationMonitor& monitor,
+                                      const DeferredArrays::PartSender& send_part,
+                                      std::string part) {
+  const ApiStatus status = co_await monitor.CheckKey();
+  if (!status) throw boost::system::system_error(boost::asio::error::connection_aborted);
+  co_await send_part(std::move(part));
+}
+
+// No error can be reported inside a JSON value, so a revocation after the first part of `text`
+// closes the connection.
+Awaitable<void> SendUntilRevocation(const DeferredArrays& arrays, std::string text,
+                                    RevocationMonitor& monitor,
+                                    DeferredArrays::PartSender send_part) {
+  bool is_first_part = true;
+  const DeferredArrays::PartSender send_checked_part = [&](std::string part) {
+    return std::exchange(is_first_part, false)
+               ? send_part(std::move(part))
+               : SendPartUnlessRevoked(monitor, send_part, std::move(part));
+  };
+  co_await arrays.SendText(std::move(text), send_checked_part);
+}
+
 class Delivery {
  public:
   Delivery(boost::asio::any_io_executor strand, RequestContext& context, AnswerFormat& format,
@@ -148,7 +170,10 @@ class Delivery {
     } else if (auto* committed = std::get_if<TokensCommitted>(&*event)) {
       for (wire::Token& token : committed->tokens) {
         AppendToken(std::move(token));
-        if (output_.size() >= kMaxBufferedBytes) co_await FlushOutput();
+        if (output_.size() < kMaxBufferedBytes) continue;
+        co_await FlushOutput();
+        const ApiStatus status = co_await revocation_monitor_.CheckKey();
+        if (!status) co_return status;
       }
       // An unfinished response whose stored tokens are sent is a live stream again.
       if (live_token_index_ && answer_->GetTokenCount() >= *live_token_index_) read_permit_.reset();
@@ -166,7 +191,10 @@ class Delivery {
   }
 
   ApiStatus OpenAnswer(const StreamOpened& opened) {
-    if (!IsOwnResponse(opened)) {
+    const bool is_readable = context_.principal.CanReadRecord(opened.header->api_metadata());
+    if (!is_readable && !idempotent_header_)
+      return std::unexpected(MakeNotFoundError(opened.header->response_id()));
+    if (!is_readable || !IsOwnResponse(opened)) {
       return MakeApiError(422, "idempotency_key_reused",
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
@@ -206,8 +234,8 @@ class Delivery {
 
   Awaitable<void> FlushOutput() {
     comment_time_ = Clock::now() + kKeepAliveInterval;
-    return deferred_arrays_.SendText(
-        std::exchange(output_, {}), std::bind_front(&HttpExchange::SendEvents, &context_.exchange));
+    return SendUntilRevocation(deferred_arrays_, std::exchange(output_, {}), revocation_monitor_,
+                               std::bind_front(&HttpExchange::SendEvents, &context_.exchange));
   }
 
   const boost::asio::any_io_executor strand_;
@@ -257,7 +285,9 @@ RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> call
     if (deferred_arrays.IsEmpty()) co_return response;
     const DeferredArrays::PartSender send_part =
         std::bind_front(&HttpExchange::SendJsonPart, &context.exchange);
-    co_await deferred_arrays.SendText(std::move(response.body), send_part);
+    RevocationMonitor monitor(context.services.cluster,
+                              context.GetRequest().GetHeader("authorization"));
+    co_await SendUntilRevocation(deferred_arrays, std::move(response.body), monitor, send_part);
   }
   // A resume after the last event has sent nothing yet.
   if (context.exchange.GetSentStatus() == 0) co_await context.exchange.SendEvents("");

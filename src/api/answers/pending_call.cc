@@ -85,6 +85,7 @@ ApiError ConvertCallFailure(const CallFailed& failure) {
   error.retry_after = std::chrono::ceil<std::chrono::milliseconds>(failure.retry_after);
   error.suggested_deadline =
       std::chrono::ceil<std::chrono::milliseconds>(failure.suggested_deadline);
+  error.is_repeat_unsafe = failure.is_repeat_unsafe;
   return error;
 }
 

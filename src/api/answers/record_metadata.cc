@@ -16,6 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ByteRange, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MessageLocation, role, offset, byte_count, literal,
                                                 tool_calls, tool_call_id, suffix, is_rewritten,
                                                 file_ranges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierTurns, first_message_key, turn_keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromptTime, prompt_key, local_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThinkingMarkers, thinking_begin, thinking_end, answer_begin,
                                    answer_end)
@@ -54,6 +55,8 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   WriteOptional(encoded, "instructions_location", metadata.instructions_location);
   WriteOptional(encoded, "previous_response_id", metadata.previous_response_id);
   WriteOptional(encoded, "thinking_markers", metadata.thinking_markers);
+  WriteOptional(encoded, "rotation_count", metadata.rotation_count);
+  WriteOptional(encoded, "earlier_turns", metadata.earlier_turns);
   WriteOptional(encoded, "prompt_time", metadata.prompt_time);
   WriteOptional(encoded, "call_syntax", metadata.call_syntax);
   if (!metadata.echoed_parameters.empty())
@@ -82,6 +85,8 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     ReadOptional(encoded, "instructions_location", metadata.instructions_location);
     ReadOptional(encoded, "previous_response_id", metadata.previous_response_id);
     ReadOptional(encoded, "thinking_markers", metadata.thinking_markers);
+    ReadOptional(encoded, "rotation_count", metadata.rotation_count);
+    ReadOptional(encoded, "earlier_turns", metadata.earlier_turns);
     ReadOptional(encoded, "prompt_time", metadata.prompt_time);
     ReadOptional(encoded, "call_syntax", metadata.call_syntax);
     metadata.echoed_parameters = encoded.value("echoed_parameters", "");

@@ -35,6 +35,12 @@ struct PromptTime {
   std::time_t local_time_s = 0;
 };
 
+// The turns that a record's prompt contains. See api/answers/turn_links.h.
+struct EarlierTurns {
+  std::string first_message_key;
+  std::vector<std::string> turn_keys;
+};
+
 struct RecordMetadata {
   std::string model_name;
   std::string vocabulary_id;    // See VocabularyArchive.
@@ -58,6 +64,8 @@ struct RecordMetadata {
   bool requires_structure = false;
   // The answer extends the last message. Unset in records of releases 0.1.0 and 0.2.0.
   std::optional<bool> continues_last_message;
+  std::optional<int> rotation_count;  // Of the request's key. Unset in releases up to 0.2.4.
+  std::optional<EarlierTurns> earlier_turns;  // Unset without any, and in those releases.
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);

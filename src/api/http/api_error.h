@@ -23,6 +23,7 @@ struct ApiError {
   std::string parameter;                            // The request parameter at fault, or empty.
   std::chrono::milliseconds retry_after{0};         // Sent with the statuses 429 and 503.
   std::chrono::milliseconds suggested_deadline{0};  // Sent if it is positive.
+  bool is_repeat_unsafe = false;                    // As in CallFailed.
 };
 
 template <typename Value>

@@ -45,6 +45,9 @@ HttpResponse BuildJsonResponse(const nlohmann::json& body, int status) {
 HttpResponse BuildErrorResponse(const ApiError& error) {
   HttpResponse response = BuildJsonResponse({{"error", FormatErrorJson(error)}}, error.status);
   if (error.status == 401) response.headers["WWW-Authenticate"] = "Bearer";
+  // Without this header, OpenAI's SDKs repeat every 409 and 5xx.
+  if (error.is_repeat_unsafe || (error.status == 409 && error.code != "vocabulary_missing"))
+    response.headers["x-should-retry"] = "false";
   if (error.status == 429 || error.status == 503) {
     const int64_t delay_s = std::chrono::ceil<std::chrono::seconds>(error.retry_after).count();
     response.headers["Retry-After"] = std::to_string(std::max<int64_t>(delay_s, 1));

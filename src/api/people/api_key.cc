@@ -21,13 +21,24 @@ std::optional<Role> ParseRole(std::string_view name) {
   return static_cast<Role>(found - kRoleNames.begin());
 }
 
+bool Principal::CanReadRecord(std::string_view api_metadata) const {
+  if (first_readable_rotation == 0) return true;
+  const auto metadata = nlohmann::json::parse(api_metadata, nullptr, /*allow_exceptions=*/false);
+  return metadata.is_object() && metadata.value("rotation_count", 0) >= first_readable_rotation;
+}
+
 nlohmann::json FormatPrincipalJson(const Principal& principal) {
+  const RecordHandoverNotice& handover = principal.record_handover;
   return {{"id", principal.key_id},
           {"person_id", principal.id},
           {"name", principal.name},
           {"role", kRoleNames[std::to_underlying(principal.role)]},
           {"admin", principal.role == Role::kAdmin},
           {"group", principal.group.empty() ? nlohmann::json() : nlohmann::json(principal.group)},
+          {"first_readable_rotation", principal.first_readable_rotation},
+          {"handover_count", handover.count},
+          {"last_handover_unix_ms", handover.unix_ms},
+          {"last_handover_admin_id", handover.admin_person_id},
           {"rotation_count", principal.rotation_count},
           {"is_disabled", principal.is_disabled}};
 }
@@ -64,14 +75,19 @@ std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::
   const std::optional<Role> role =
       ParseRole(fields.Get<std::string>("role", fields.Get<bool>("admin") ? "admin" : "user"));
   if (!role) return std::nullopt;
-  const Principal principal{.id = fields.Get("person_id", key_id),
-                            .key_id = key_id,
-                            .name = fields.Get<std::string>("name"),
-                            .role = *role,
-                            .group = fields.Get<std::string>("group", ""),
-                            .rotation_count = fields.Get("rotation_count", 0),
-                            .registry_key = registry_key,
-                            .is_disabled = fields.Get("is_disabled", false)};
+  const Principal principal{
+      .id = fields.Get("person_id", key_id),
+      .key_id = key_id,
+      .name = fields.Get<std::string>("name"),
+      .role = *role,
+      .group = fields.Get<std::string>("group", ""),
+      .rotation_count = fields.Get("rotation_count", 0),
+      .registry_key = registry_key,
+      .is_disabled = fields.Get("is_disabled", false),
+      .first_readable_rotation = fields.Get("first_readable_rotation", 0),
+      .record_handover = {fields.Get("handover_count", 0),
+                          fields.Get<int64_t>("last_handover_unix_ms", 0),
+                          fields.Get<std::string>("last_handover_admin_id", "")}};
   return fields.GetStatus() ? std::optional(principal) : std::nullopt;
 }
 

@@ -22,6 +22,13 @@ enum class Role : uint8_t {
   kMetrics,  // Reads /metrics and nothing else.
 };
 
+// The rotations that gave an admin a key to a person's earlier records. Each later key keeps this.
+struct RecordHandoverNotice {
+  int count = 0;
+  int64_t unix_ms = 0;          // Of the latest.
+  std::string admin_person_id;  // Of the latest.
+};
+
 // A person, with one of their keys.
 struct Principal {
   std::string id;      // Owns records. It is the key_id of the person's first key.
@@ -32,7 +39,11 @@ struct Principal {
   int rotation_count = 0;  // The number of the person's rotations and revocations.
   std::string registry_key;
   bool is_disabled = false;  // A restore or a merge added the key, and no admin has confirmed it.
+  int first_readable_rotation = 0;  // The key opens no record of a key with a lower rotation_count.
+  RecordHandoverNotice record_handover;
 
+  // `api_metadata` is that of one of the person's records, or its listed part.
+  bool CanReadRecord(std::string_view api_metadata) const;
   // Returns the value of ResponseHeader::cache_scope.
   std::string GetCacheScope() const { return group.empty() ? "" : "group/" + group; }
   // Returns a value that only the people who may share cached embeddings have in common.
@@ -41,8 +52,7 @@ struct Principal {
 
 std::optional<Role> ParseRole(std::string_view name);
 
-// Returns {"id", "person_id", "name", "role", "admin", "group", "rotation_count", "is_disabled"}.
-// "id" is the key's.
+// Returns the body of `GET /v1/me`, whose "id" is the key's.
 nlohmann::json FormatPrincipalJson(const Principal& principal);
 
 // Returns "sk-" and 192 random bits in hexadecimal.

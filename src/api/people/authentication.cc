@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr auto kRegistrationRetryInterval = std::chrono::milliseconds(50);
 constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
+constexpr auto kLateCheckDelay = std::chrono::milliseconds(100);
 
 std::string HashBearerKey(const std::string& authorization) {
   return HashApiKey(boost::trim_copy(authorization.substr(kBearerPrefix.size())));
@@ -81,24 +82,40 @@ RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string&
       registry_key_(GetApiKeyRegistryKey(HashBearerKey(authorization))),
       next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {}
 
+ApiStatus RevocationMonitor::FinishRead(const std::optional<ClientEvent>& event) {
+  if (!event) return {};
+  pending_read_.reset();
+  const auto* registry = std::get_if<RegistryRead>(&*event);
+  if (registry != nullptr) SEQSPLIT_RETURN_IF_ERROR(FindPrincipal(*registry));
+  return {};
+}
+
 Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
   const auto now = PendingCall::Clock::now();
-  if (pending_read_) {
-    const std::optional<ClientEvent> event = co_await pending_read_->WaitForEvent(now);
-    if (event) pending_read_.reset();
-    if (const auto* registry = event ? std::get_if<RegistryRead>(&*event) : nullptr) {
-      const ApiResult<Principal> principal = FindPrincipal(*registry);
-      if (!principal) co_return std::unexpected(principal.error());
-    }
+  const ApiStatus status = pending_read_ ? FinishRead(pending_read_->PollEvent()) : ApiStatus();
+  if (!status || now < next_check_time_) co_return status;
+  const bool is_late = now >= next_check_time_ + kLateCheckDelay;
+  next_check_time_ = now + kRevocationCheckInterval;
+  const auto strand = co_await boost::asio::this_coro::executor;
+  if (!pending_read_) {
+    pending_read_.emplace(strand, cluster_,
+                          ReadRegistryCall{.key_prefix = registry_key_, .requires_lease = false});
   }
-  if (now >= next_check_time_) {
-    next_check_time_ = now + kRevocationCheckInterval;
-    const auto strand = co_await boost::asio::this_coro::executor;
-    if (!pending_read_)
-      pending_read_.emplace(strand, cluster_,
-                            ReadRegistryCall{.key_prefix = registry_key_, .requires_lease = false});
+  if (!is_late) co_return ApiStatus();
+  const std::optional<ClientEvent> event =
+      co_await pending_read_->WaitForEvent(now + kLateCheckDelay);
+  co_return FinishRead(event);
+}
+
+Awaitable<void> RevocationMonitor::WaitForRevocation() {
+  const auto strand = co_await boost::asio::this_coro::executor;
+  boost::asio::steady_timer timer(strand);
+  while (true) {
+    timer.expires_at(next_check_time_);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+    const ApiStatus status = co_await CheckKey();
+    if (!status) co_return;
   }
-  co_return ApiStatus();
 }
 
 Awaitable<void> RegisterInitialKey(ClusterService& cluster, std::string api_key_hash) {

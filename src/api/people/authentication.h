@@ -19,7 +19,7 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     bool requires_confirmation);
 
 // Detects the revocation of an open request's key. A stream continues without a lease, so this
-// reads the entry that the node last learned, and never waits for the read. Used on one strand
+// reads the entry that the node last learned. Used on one strand
 // only.
 class RevocationMonitor {
  public:
@@ -27,11 +27,17 @@ class RevocationMonitor {
   RevocationMonitor(ClusterService& cluster, const std::string& authorization);
 
   // Fails with status 401 if a completed read shows the revocation. Starts a read if one is due.
+  // Waits for it only if the call is late, as after a write that a slow reader has blocked.
   Awaitable<ApiStatus> CheckKey();
+
+  // Returns once the key is revoked.
+  Awaitable<void> WaitForRevocation();
 
   PendingCall::Clock::time_point GetNextCheckTime() const { return next_check_time_; }
 
  private:
+  ApiStatus FinishRead(const std::optional<ClientEvent>& event);
+
   ClusterService& cluster_;
   std::string registry_key_;
   std::optional<PendingCall> pending_read_;

@@ -102,8 +102,13 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
   SEQSPLIT_ASSIGN_OR_RETURN(const Person person,
                             FindPerson(ListPeople(read_registry), rotation.key_id));
   Principal new_key = person.keys.back();
-  const int expected_rotation_count = rotation.expected_rotation_count.value_or(
-      person.HasValidKey() ? new_key.rotation_count : rotation.arrival_rotation_count);
+  if (!person.HasValidKey() && !rotation.expected_rotation_count) {
+    return MakeError(ErrorCode::kConflict,
+                     "This person's key is revoked, so nothing was changed. To issue a new key, "
+                     "send their rotation_count as 'expected_rotation_count'.");
+  }
+  const int expected_rotation_count =
+      rotation.expected_rotation_count.value_or(new_key.rotation_count);
   if (new_key.rotation_count != expected_rotation_count) {
     return MakeError(
         ErrorCode::kConflict,
@@ -124,6 +129,14 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
   if (!person.HasValidKey()) SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
   RegistryChange change = person.HasValidKey() ? RevokeKey(new_key) : RegistryChange();
   ++new_key.rotation_count;
+  if (rotation.hands_over_records) {
+    new_key.first_readable_rotation = 0;
+    new_key.record_handover = {.count = new_key.record_handover.count + 1,
+                               .unix_ms = rotation.unix_ms,
+                               .admin_person_id = rotation.caller.id};
+  } else if (rotation.caller.id != new_key.id) {
+    new_key.first_readable_rotation = new_key.rotation_count;
+  }
   if (rotation.group) new_key.group = *rotation.group;
   change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(rotation.api_key_hash)});
   change.writes.push_back(BuildApiKeyEntry(rotation.api_key_hash, std::move(new_key)));

@@ -48,13 +48,16 @@ struct KeyRotation {
   std::string api_key_hash;
   std::optional<std::string> group;  // Without it, the person keeps theirs.
   std::optional<int> expected_rotation_count;
-  int arrival_rotation_count = 0;  // The person's, when the request arrived.
-  bool is_key_supplied = false;    // By the caller, who must have it from BuildNextKeyChange.
+  bool is_key_supplied = false;  // By the caller, who must have it from BuildNextKeyChange.
+  // Unless the caller is the person, or this is set, the new key opens no earlier record.
+  bool hands_over_records = false;
+  Principal caller;
+  int64_t unix_ms = 0;
 };
 
 // Here and below, `key_id` that no person has had fails with kNotFound. Fails with kConflict if the
-// person's rotation_count is not the expected one, if their key was revoked after the request's
-// arrival, or if the new key exists or is a supplied one other than the person's next key.
+// person's rotation_count is not the expected one, if their key is revoked and none is expected,
+// or if the new key exists or is a supplied one other than the person's next key.
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                         const KeyRotation& rotation);
 

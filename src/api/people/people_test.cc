@@ -7,7 +7,7 @@
 namespace seqsplit {
 namespace {
 
-TEST(PeopleTest, RotationThatArrivedBeforeARevocationFailsAfterIt) {
+TEST(PeopleTest, RotationOfARevokedKeyRequiresTheExpectedCount) {
   std::map<std::string, std::string> registry;
   const RegistryReader read_registry = [&](const std::string& key_prefix) {
     RegistryEntries entries;
@@ -30,7 +30,7 @@ TEST(PeopleTest, RotationThatArrivedBeforeARevocationFailsAfterIt) {
   ASSERT_FALSE(late_change);
   EXPECT_EQ(late_change.error().code, ErrorCode::kConflict);
 
-  rotation.arrival_rotation_count = ListPeople(read_registry).at(0).keys.back().rotation_count;
+  rotation.expected_rotation_count = ListPeople(read_registry).at(0).keys.back().rotation_count;
   apply_change(BuildKeyRotation(read_registry, rotation));
   EXPECT_TRUE(ListPeople(read_registry).at(0).HasValidKey());
 }

@@ -119,7 +119,7 @@ ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {
                      std::bind_front(FormatNewKey, api_key)};
 }
 
-ApiResult<AdminChange> ParseKeyRotation(int arrival_rotation_count, const RequestContext& context) {
+ApiResult<AdminChange> ParseKeyRotation(const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.body.empty() ? ApiResult<json>(json::object())
                                                                   : context.ParseBody());
   RequestFields fields(body);
@@ -131,27 +131,22 @@ ApiResult<AdminChange> ParseKeyRotation(int arrival_rotation_count, const Reques
         "a key from POST /v1/admin/next_key, and the path must have the caller's own person_id");
   }
   const std::string api_key = supplied_key.value_or(GenerateApiKey());
-  const KeyRotation rotation{.key_id = context.id,
-                             .api_key_hash = HashApiKey(api_key),
-                             .group = ParseGroup(fields),
-                             .expected_rotation_count = fields.GetInteger(
-                                 "expected_rotation_count", 0, std::numeric_limits<int>::max()),
-                             .arrival_rotation_count = arrival_rotation_count,
-                             .is_key_supplied = supplied_key.has_value()};
+  const KeyRotation rotation{
+      .key_id = context.id,
+      .api_key_hash = HashApiKey(api_key),
+      .group = ParseGroup(fields),
+      .expected_rotation_count =
+          fields.GetInteger("expected_rotation_count", 0, std::numeric_limits<int>::max()),
+      .is_key_supplied = supplied_key.has_value(),
+      .hands_over_records = fields.GetBool("hand_over_records").value_or(false),
+      .caller = context.principal,
+      .unix_ms =
+          std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1)};
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
   return AdminChange{[rotation](const RegistryReader& read_registry) {
                        return BuildKeyRotation(read_registry, rotation);
                      },
                      std::bind_front(FormatNewKey, api_key)};
-}
-
-// The change can wait for other changes for longer than its client does.
-RouteResult RotateKey(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
-  const Result<Person> person = FindPerson(people, context.id);
-  const ChangeParser parse_change =
-      std::bind_front(ParseKeyRotation, person ? person->keys.back().rotation_count : 0);
-  co_return co_await ApplyChange(parse_change, context);
 }
 
 ApiResult<AdminChange> ParseNextKeyChange(const RequestContext& context) {
@@ -236,7 +231,6 @@ ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestCon
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
   std::vector<Route> routes = {
       {"GET", "/v1/admin/keys", Access::kAdmin, GetKeys},
-      {"POST", "/v1/admin/keys/{id}/rotate", Access::kAdmin, RotateKey},
       {"GET", "/v1/admin/people", Access::kAdmin, GetPeople},
       {"GET", "/v1/admin/calibration", Access::kAdmin, GetCalibrationTable},
       {"DELETE", "/v1/admin/lost-records", Access::kAdmin, AcceptRecordLoss},
@@ -248,6 +242,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
   };
   add_change("POST", "/v1/admin/keys", ParseKeyCreation);
   add_change("POST", "/v1/admin/confirmed_keys", ParseKeyConfirmation);
+  add_change("POST", "/v1/admin/keys/{id}/rotate", ParseKeyRotation);
   add_change("POST", "/v1/admin/next_key", ParseNextKeyChange);
   add_change("DELETE", "/v1/admin/keys/{id}", std::bind_front(ParseDeletion, BuildKeyRevocation));
   add_change("DELETE", "/v1/admin/people/{id}", std::bind_front(ParseDeletion, BuildPersonPurge));

@@ -6,6 +6,7 @@
 #include "api/answers/chat_format.h"
 #include "api/answers/generate_calls.h"
 #include "api/answers/responses_format.h"
+#include "api/answers/turn_links.h"
 #include "api/requests/file_parts.h"
 #include "api/requests/message_parser.h"
 #include "api/requests/prompt_time.h"
@@ -117,6 +118,9 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   request.metadata.request_fingerprint = context.request_identity.fingerprint;
   request.metadata.normalized_fingerprint = context.request_identity.normalized_fingerprint;
   request.principal_id = context.principal.id;
+  request.metadata.rotation_count = context.principal.rotation_count;
+  if (!request.metadata.earlier_turns)
+    request.metadata.earlier_turns = LinkEarlierTurns(request.messages, /*previous=*/nullptr);
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   if (request.raw_prompts.empty()) {
@@ -212,25 +216,6 @@ ApiResult<ResumePosition> ParseResumePosition(const RequestContext& context) {
   return ResumePosition{.number = index, .is_token_index = true};
 }
 
-bool HasOnlyToolCalls(const ChatMessage& message) {
-  return message.content.empty() && !message.tool_calls.empty();
-}
-
-// Returns the messages that ParseMessages gives for the input and the output of `answer`.
-std::vector<ChatMessage> RestoreConversation(const Answer& answer) {
-  std::vector<ChatMessage> messages = answer.RestorePromptMessages();
-  ChatMessage output{
-      .role = "assistant", .content = answer.GetText(), .tool_calls = answer.GetToolCalls()};
-  std::erase_if(output.tool_calls, std::not_fn(HasValidArguments));
-  if (answer.ContinuesLastMessage()) {
-    messages.back().content += output.content;
-  } else if (!HasOnlyToolCalls(output)) {
-    messages.push_back({.role = "assistant", .content = output.content});
-  }
-  AppendToolCalls(messages, output.tool_calls);
-  return messages;
-}
-
 // Replaces all messages of `request` but its instructions, and gives it the date of `answer`.
 void ReplaceMessages(std::vector<ChatMessage> messages, const Answer& answer,
                      GenerationRequest& request) {
@@ -248,8 +233,7 @@ Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
                                                  ApiError not_found_error) {
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
   if (key.empty() || !IsValidIdempotencyKey(key)) co_return std::unexpected(not_found_error);
-  const ApiResult<RecordRead> record = co_await context.RunCall<RecordRead, ReadRecordCall>(
-      std::string(), context.principal.id, key);
+  const ApiResult<RecordRead> record = co_await context.ReadRecord("", key);
   if (!record)
     co_return std::unexpected(record.error().status == 404 ? not_found_error : record.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
@@ -268,8 +252,7 @@ Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
 // Inserts the messages and the answer of an earlier response into `request`, and keeps its date.
 Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::string response_id,
                                           GenerationRequest& request) {
-  ApiResult<RecordRead> record =
-      co_await context.RunCall<RecordRead, ReadRecordCall>(response_id, context.principal.id);
+  ApiResult<RecordRead> record = co_await context.ReadRecord(response_id, "");
   if (!record) {
     record.error().parameter = "previous_response_id";
     if (record.error().status != 404) co_return std::unexpected(record.error());
@@ -297,6 +280,7 @@ Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::st
       messages.push_back(std::move(message));
     }
   }
+  request.metadata.earlier_turns = LinkEarlierTurns(messages, &answer);
   ReplaceMessages(std::move(messages), answer, request);
   co_return ApiStatus();
 }

@@ -5,6 +5,7 @@
 
 #include "api/answers/chat_format.h"
 #include "api/answers/responses_format.h"
+#include "api/routes/record_deletion.h"
 #include "api/routes/route.h"
 #include "http_client/http_client.h"
 #include "tokenizer/utf8.h"
@@ -30,6 +31,8 @@ ApiResult<HttpResponse> BuildRecordResponse(const RequestContext& context,
 
 // The generation stops even if the reply gets no share of the read quota.
 Awaitable<ApiResult<RecordRead>> CancelGeneration(RequestContext& context) {
+  const ApiStatus access_status = co_await context.CheckRecordAccess();
+  if (!access_status) co_return std::unexpected(access_status.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       RecordRead record, (co_await context.RunCall<RecordRead, CancelCall>(
                              context.id, context.principal.id, context.principal.registry_key)));
@@ -55,15 +58,6 @@ RouteResult CancelResponse(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
                                Answer::Create(context.services.vocabularies, record));
   co_return BuildJsonResponse(ResponsesFormat().FormatBody(answer));
-}
-
-RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const ChangeApplied change,
-      (co_await context.RunCall<ChangeApplied, DeleteCall>(context.id, context.principal.id,
-                                                           context.principal.registry_key)));
-  co_return BuildChangeResponse(change,
-                                {{"id", context.id}, {"object", object_type}, {"deleted", true}});
 }
 
 // A client chooses this ID, so it can have any character. A path without one selects the records
@@ -109,11 +103,13 @@ class RecordListPage {
 
   explicit RecordListPage(int limit) : remaining_count_(limit) {}
 
-  // Adds records until the page has its limit or kMaxByteCount.
-  void AddRecords(const RecordsListed& listed) {
+  // Adds the records that the key of `principal` opens, until the page has its limit or
+  // kMaxByteCount.
+  void AddRecords(const RecordsListed& listed, const Principal& principal) {
     missing_nodes_.insert(listed.missing_nodes.begin(), listed.missing_nodes.end());
     has_more_ = listed.is_truncated;
     for (const RecordListEntry& entry : listed.records) {
+      if (!principal.CanReadRecord(entry.listed_metadata)) continue;
       is_full_ = remaining_count_ == 0 || items_.size() >= kMaxByteCount;
       has_more_ |= is_full_;
       if (is_full_) return;
@@ -164,10 +160,11 @@ RouteResult ListRecords(RequestContext& context) {
   ListRecordsCall call{context.principal.id, context.GetRequest().GetQueryValue("after")};
   RecordListPage page(limit);
   while (true) {
-    call.limit = page.GetRemainingCount() + 1;
+    call.limit = context.principal.first_readable_rotation > 0 ? kMaxListedRecordCount
+                                                               : page.GetRemainingCount() + 1;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
                                  co_await ReadRecordList(context, call));
-    co_await context.RunOnWorker([&] { page.AddRecords(listed); });
+    co_await context.RunOnWorker([&] { page.AddRecords(listed, context.principal); });
     if (page.IsFinished()) break;
     call.cursor_response_id = listed.records.back().response_id;
     call.cursor_created_unix_ms = listed.records.back().created_unix_ms;

@@ -146,6 +146,25 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
                             {"has_more", end != items.end()}});
 }
 
+Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecord(std::string response_id,
+                                                            std::string idempotency_key) const {
+  ApiResult<RecordRead> record =
+      co_await RunCall<RecordRead, ReadRecordCall>(response_id, principal.id, idempotency_key);
+  if (record && !principal.CanReadRecord(record->header->api_metadata()))
+    co_return std::unexpected(MakeNotFoundError(response_id));
+  co_return record;
+}
+
+Awaitable<ApiStatus> RequestContext::CheckRecordAccess() const {
+  if (principal.first_readable_rotation == 0) co_return ApiStatus();
+  const ApiResult<RecordRead> record =
+      co_await RunCall<RecordRead, ReadRecordCall>(id, principal.id);
+  if (record && !principal.CanReadRecord(record->header->api_metadata()))
+    co_return std::unexpected(MakeNotFoundError(id));
+  if (!record && record.error().status != 404) co_return std::unexpected(record.error());
+  co_return ApiStatus();
+}
+
 Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecordOutcome() const {
   ApiResult<RecordRead> record = co_await ReadRecord();
   if (!record || record->state != RecordState::kInProgress ||

@@ -166,10 +166,14 @@ struct RequestContext {
     return RunCall<StatusRead, ReadStatusCall>(includes_requests);
   }
 
-  // Reads the principal's record with the ID in the path.
-  Awaitable<ApiResult<RecordRead>> ReadRecord() const {
-    return RunCall<RecordRead, ReadRecordCall>(id, principal.id);
-  }
+  // Reads one of the principal's records. One that the key does not open gives status 404.
+  Awaitable<ApiResult<RecordRead>> ReadRecord(std::string response_id,
+                                              std::string idempotency_key) const;
+  // The same for the ID in the path.
+  Awaitable<ApiResult<RecordRead>> ReadRecord() const { return ReadRecord(id, ""); }
+
+  // Succeeds if the key opens the record with the ID in the path, or the person has no such record.
+  Awaitable<ApiStatus> CheckRecordAccess() const;
 
   // As ReadRecord, but first ends an unfinished record as a failure if no reachable node runs its
   // model. That is stored, so a later change of the model does not revert it.

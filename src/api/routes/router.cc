@@ -49,7 +49,7 @@ Awaitable<void> AddCorsHeaders(RequestContext& context) {
     co_return;
   context.exchange.AddResponseHeader("Access-Control-Allow-Origin", origin);
   context.exchange.AddResponseHeader("Access-Control-Expose-Headers",
-                                     "Retry-After, Seqsplit-Warning");
+                                     "Retry-After, Seqsplit-Warning, x-should-retry");
 }
 
 RouteResult AnswerPreflight(RequestContext& /*context*/) {
@@ -159,6 +159,32 @@ Awaitable<ApiStatus> ReadBody(RequestContext& context, size_t max_byte_count) {
   co_return ApiStatus();
 }
 
+// Returns false if the connection fails. After an exception, `||` would wait for its other operand.
+Awaitable<bool> TrySendResponse(HttpExchange& exchange, HttpResponse response) {
+  try {
+    co_await exchange.SendResponse(std::move(response));
+  } catch (const boost::system::system_error&) {
+    co_return false;
+  }
+  co_return true;
+}
+
+// A slow reader can take minutes for a large reply, so a revocation closes its connection.
+Awaitable<void> SendResponse(const RequestContext& context, HttpResponse response) {
+  using namespace boost::asio::experimental::awaitable_operators;
+  constexpr size_t kMaxUnmonitoredBytes = 64 << 10;
+  if (context.principal.id.empty() || response.body.size() <= kMaxUnmonitoredBytes) {
+    co_await context.exchange.SendResponse(std::move(response));
+    co_return;
+  }
+  RevocationMonitor monitor(context.services.cluster,
+                            context.GetRequest().GetHeader("authorization"));
+  const auto outcome = co_await (TrySendResponse(context.exchange, std::move(response)) ||
+                                 monitor.WaitForRevocation());
+  if (outcome.index() != 0 || !std::get<0>(outcome))
+    throw boost::system::system_error(boost::asio::error::connection_aborted);
+}
+
 }  // namespace
 
 std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
@@ -199,7 +225,7 @@ Awaitable<void> Router::HandleExchange(HttpExchange& exchange, std::string clien
     throw boost::system::system_error(boost::asio::error::connection_aborted);
   }
   if (!result) services_.metrics.errors.Add({{"code", result.error().code}}).Increment();
-  if (exchange.GetSentStatus() == 0) co_await exchange.SendResponse(std::move(response));
+  if (exchange.GetSentStatus() == 0) co_await SendResponse(context, std::move(response));
 }
 
 ApiResult<const Route*> Router::FindRoute(RequestContext& context) const {

@@ -5,6 +5,7 @@ import { Conversation } from "./conversation.js";
 import { runDashboard } from "./dashboard.js";
 import { createIncompleteListNotices, createNotice, createUnreachedNotices, getElement } from "./dom.js";
 import { warnIfFailoverIsBlocked } from "./failover_notice.js";
+import { showHandoverNotice } from "./handover_notice.js";
 import { HistoryList, deleteConversation, formatConversationHash, listRecords } from "./history.js";
 import { showKeys } from "./keys.js";
 import { showProgramRecords } from "./program_records.js";
@@ -66,6 +67,7 @@ async function signIn(apiKey, storage) {
   getElement("sign-in").remove();
   getElement("admin-links").hidden = !account.admin;
   getElement("app").hidden = false;
+  showHandoverNotice(account);
   historyList = new HistoryList(client, confirmDeletion);
   window.onhashchange = showView;
   window.onbeforeunload = (event) => {

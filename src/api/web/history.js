@@ -52,11 +52,12 @@ export async function deleteConversation(client, id) {
 }
 
 /** Returns the IDs of the nodes that a deletion has not reached yet. */
-export async function deleteRecords(client, records) {
+export async function deleteRecords(client, records, onReply) {
   const unreachedNodes = [];
   for (const { id } of records) {
     try {
       const reply = await client.requestJson("DELETE", `/v1/records/${id}`);
+      onReply?.(reply);
       unreachedNodes.push(...reply.unreached_nodes);
     } catch (error) {
       if (error.code !== "not_found") throw error;

@@ -56,6 +56,9 @@ async function applyChange(client, change) {
         person.key_id ?? "Revoked",
         person.is_disabled ? createAction("Confirm", confirmKey) : "",
         createAction("New key", rotateKey),
+        person.id === ownPersonId && person.first_readable_rotation === 0
+          ? ""
+          : createAction("New key with records", (...values) => rotateKey(...values, true)),
         person.key_id ? createAction("Revoke", revokeKey) : createAction("Purge", purgePerson),
       ]);
     });
@@ -78,15 +81,19 @@ function sendRotation(client, person, fields, onReply) {
   return client.sendChange("POST", `${KEYS_PATH}/${person.id}/rotate`, body, onReply);
 }
 
-async function rotateKey(client, person) {
-  if (person.id === ownPersonId) return rotateOwnKey(client, person);
-  const question = `Replace the key of ${person.name}? The new key opens their conversations.`;
-  return confirm(question) ? createKeyNotices(await sendRotation(client, person)) : [];
+async function rotateKey(client, person, handsOverRecords = false) {
+  const fields = { hand_over_records: handsOverRecords };
+  if (person.id === ownPersonId) return rotateOwnKey(client, person, fields);
+  const effect = handsOverRecords
+    ? "The new key opens their conversations. They are told so when they sign in."
+    : "The new key opens none of their earlier conversations, which stay stored.";
+  if (!confirm(`Replace the key of ${person.name}? ${effect}`)) return [];
+  return createKeyNotices(await sendRotation(client, person, fields));
 }
 
 // The person has the new key before the old one stops working, because the reply can be lost.
-async function rotateOwnKey(client, person) {
-  const key = { api_key: (await client.sendChange("POST", NEXT_KEY_PATH, {})).api_key };
+async function rotateOwnKey(client, person, fields) {
+  const key = { ...fields, api_key: (await client.sendChange("POST", NEXT_KEY_PATH, {})).api_key };
   if (prompt("Copy your new key. It replaces your present one.", key.api_key) === null) return [];
   client.replacementKey = key.api_key;
   try {

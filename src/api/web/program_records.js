@@ -47,6 +47,16 @@ async function createDetailsRow(client, { id }) {
   return createElement("tr", {}, createElement("td", properties, ...elements));
 }
 
+/** Deletes a record, and offers to delete its later turns. Returns the unreached nodes' IDs. */
+async function deleteTurn(client, record) {
+  let laterIds = [];
+  const unreachedNodes = await deleteRecords(client, [record], (reply) => (laterIds = reply.later_turns.ids));
+  const question = `Its text stays in the later answers of its conversation (${laterIds.length}). Delete those too?`;
+  if (laterIds.length === 0 || !confirm(question)) return unreachedNodes;
+  const laterRecords = laterIds.map((id) => ({ id }));
+  return [...unreachedNodes, ...(await deleteRecords(client, laterRecords))];
+}
+
 function createRecordRow(client, record) {
   let detailsRow;
   const toggleDetails = async () => {
@@ -55,7 +65,7 @@ function createRecordRow(client, record) {
     else row.after(detailsRow);
   };
   const deleteRecord = () =>
-    confirmDeletion(client, "this answer", () => deleteRecords(client, [record]));
+    confirmDeletion(client, "this answer", () => deleteTurn(client, record));
   const row = createRow([
     new Date(record.created_unix_ms).toLocaleString(),
     record.model,

@@ -138,7 +138,10 @@ std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
       message += fmt::format("; background response {} can still run if other machines stored it",
                              response_id_);
     }
-    return CallFailed{{ErrorCode::kUnavailable, std::move(message)}, kRetryAfter};
+    return CallFailed{
+        .error = {ErrorCode::kUnavailable, std::move(message)},
+        .retry_after = kRetryAfter,
+        .is_repeat_unsafe = header_->is_background() && header_->idempotency_key().empty()};
   }
   if (is_due) return MakeBusyRefusal("the first token was not stored by the deadline");
   return std::nullopt;

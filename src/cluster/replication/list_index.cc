@@ -16,11 +16,12 @@ uint64_t HashQuery(std::string_view principal, std::string_view idempotency_key,
 }
 
 // The hashes of absent keys equal the first one.
-std::array<uint64_t, 4> ListHashes(const wire::RecordMetadata& metadata) {
+std::array<uint64_t, 5> ListHashes(const wire::RecordMetadata& metadata) {
   return {HashQuery(metadata.principal(), "", 0),
           HashQuery(metadata.principal(), metadata.idempotency_key(), 0),
           HashQuery(metadata.principal(), "", metadata.prompt_key_hash()),
-          HashQuery(metadata.principal(), "", metadata.conversation_hash())};
+          HashQuery(metadata.principal(), "", metadata.conversation_hash()),
+          HashQuery(metadata.principal(), "", metadata.first_message_hash())};
 }
 
 }  // namespace
@@ -67,7 +68,8 @@ bool ListIndex::IsMatch(const wire::ListRequest& request, const wire::RecordMeta
          (request.idempotency_key().empty() ||
           metadata.idempotency_key() == request.idempotency_key()) &&
          (request.prompt_key_hash() == 0 ||
-          metadata.prompt_key_hash() == request.prompt_key_hash());
+          metadata.prompt_key_hash() == request.prompt_key_hash() ||
+          metadata.first_message_hash() == request.prompt_key_hash());
 }
 
 }  // namespace seqsplit

@@ -9,8 +9,8 @@
 
 namespace seqsplit {
 
-// Finds a store's records by principal, and among those by idempotency key, prompt key or
-// conversation. Its entries have a fixed size, because they hold hashes of those values.
+// Finds a store's records by principal, and among those by idempotency key, prompt key, first
+// message or conversation. Its entries have a fixed size, because they hold hashes of those values.
 class ListIndex {
  public:
   // `response_id` is referred to until Remove, which needs the same `metadata`.

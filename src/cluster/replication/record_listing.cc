@@ -28,10 +28,13 @@ ListPosition GetPosition(const auto& value) {
 
 RecordListing::RecordListing(ReplicationContext& context, const ListRecordsCall& call,
                              const std::string& idempotency_key)
-    : context_(context), deadline_(context.core.now + TransferQueue::kWaitTimeout) {
+    : context_(context),
+      needs_one_record_(!call.prompt_key.empty()),
+      deadline_(context.core.now + TransferQueue::kWaitTimeout) {
   request_.set_principal(call.principal);
   request_.set_idempotency_key(idempotency_key);
-  request_.set_prompt_key_hash(HashPromptKey(call.prompt_key));
+  request_.set_prompt_key_hash(
+      HashPromptKey(needs_one_record_ ? call.prompt_key : call.first_message_key));
   request_.set_limit(call.limit);
   if (!call.cursor_created_unix_ms) {
     request_.set_position_response_id(call.cursor_response_id);
@@ -101,7 +104,7 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
   }
   // Any record will do for a prompt key. For an idempotency key, a late reply can have a later one.
   const bool accepts_any_record =
-      request_.prompt_key_hash() != 0 || (IsSearch() && now >= deadline_);
+      needs_one_record_ || (!request_.idempotency_key().empty() && now >= deadline_);
   if (has_required_replies || accepts_any_record) {
     std::optional<wire::ListCursor> next_cursor;
     RecordPage page = MergeReplies(next_cursor);

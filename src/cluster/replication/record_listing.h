@@ -42,6 +42,7 @@ class RecordListing {
   RecordPage MergeReplies(std::optional<wire::ListCursor>& next_cursor) const;
 
   ReplicationContext& context_;
+  bool needs_one_record_;
   wire::ListRequest request_;
   Instant deadline_;
   std::optional<TransferQueue::Entry> queue_entry_;

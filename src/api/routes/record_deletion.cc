@@ -1,0 +1,135 @@
+#include "api/routes/record_deletion.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/answers/turn_links.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using Clock = PendingCall::Clock;
+
+// A deletion needs fewer machines than the search for its later turns, so it does not wait longer.
+constexpr std::chrono::seconds kSearchTimeout(2);
+
+// Finds the records whose prompts contain the record with the ID in the path.
+class LaterTurnSearch {
+ public:
+  LaterTurnSearch(const RequestContext& context, Clock::time_point deadline)
+      : context_(context), deadline_(deadline) {}
+
+  // After a failure, GetIds can lack records.
+  Awaitable<ApiStatus> FindTurns() {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(context_.id));
+    keys_ = ComputeTurnKeys(answer);
+    ApiStatus status = co_await CheckCandidates(keys_.first_message_key);
+    if (status && !answer.GetMetadata().rotation_count)
+      status = co_await CheckCandidates(ComputeLegacyFirstMessageKey(answer));
+    if (!status || missing_nodes_.empty()) co_return status;
+    co_return MakeError(ErrorCode::kUnavailable, "These absent nodes can store later turns: {}.",
+                        fmt::join(missing_nodes_, ", "));
+  }
+
+  // Newest first.
+  const std::vector<std::string>& GetIds() const { return ids_; }
+
+ private:
+  template <typename Reply>
+  Awaitable<ApiResult<Reply>> RunCall(ClientCall call) const {
+    return CallCluster<Reply>(context_.services.cluster, std::move(call), deadline_);
+  }
+
+  Awaitable<ApiResult<Answer>> ReadAnswer(std::string response_id) const {
+    const ClientCall call = ReadRecordCall{std::move(response_id), context_.principal.id};
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await RunCall<RecordRead>(call));
+    co_return Answer::Create(context_.services.vocabularies, record);
+  }
+
+  Awaitable<ApiResult<std::vector<std::string>>> ReadTurnKeys(const RecordListEntry& entry) const {
+    const json metadata = json::parse(entry.listed_metadata);
+    if (metadata.contains("earlier_turns"))
+      co_return metadata["earlier_turns"].value("turn_keys", std::vector<std::string>());
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(entry.response_id));
+    co_return LinkEarlierTurns(answer.RestorePromptMessages(), /*previous=*/nullptr)
+        .value_or(EarlierTurns())
+        .turn_keys;
+  }
+
+  Awaitable<ApiStatus> CheckCandidates(std::string first_message_key) {
+    ListRecordsCall call{.principal = context_.principal.id,
+                         .first_message_key = std::move(first_message_key)};
+    while (true) {
+      SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
+                                   co_await RunCall<RecordsListed>(call));
+      if (!listed.missing_nodes.empty()) missing_nodes_ = listed.missing_nodes;
+      for (const RecordListEntry& entry : listed.records) {
+        if (entry.response_id == context_.id ||
+            !context_.principal.CanReadRecord(entry.listed_metadata))
+          continue;
+        const ApiResult<std::vector<std::string>> keys = co_await ReadTurnKeys(entry);
+        if (!keys && keys.error().status != 404) co_return std::unexpected(keys.error());
+        if (keys && std::ranges::find_first_of(*keys, keys_.turn_keys) != keys->end())
+          ids_.push_back(entry.response_id);
+      }
+      if (!listed.is_truncated) co_return ApiStatus();
+      call.cursor_response_id = listed.records.back().response_id;
+      call.cursor_created_unix_ms = listed.records.back().created_unix_ms;
+    }
+  }
+
+  const RequestContext& context_;
+  Clock::time_point deadline_;
+  EarlierTurns keys_;
+  std::vector<std::string> ids_;
+  std::vector<NodeId> missing_nodes_;
+};
+
+Awaitable<ApiResult<ChangeApplied>> DeleteById(const RequestContext& context,
+                                               const std::string& response_id) {
+  return context.RunCall<ChangeApplied, DeleteCall>(response_id, context.principal.id,
+                                                    context.principal.registry_key);
+}
+
+}  // namespace
+
+RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
+  const std::string mode = context.GetRequest().GetQueryValue("later_turns");
+  const bool deletes_later_turns = mode == "delete";
+  if (!deletes_later_turns && !mode.empty() && mode != "keep") {
+    co_return MakeApiError(400, "invalid_value", "Parameter 'later_turns' must be keep or delete.",
+                           "later_turns");
+  }
+  const ApiStatus access_status = co_await context.CheckRecordAccess();
+  if (!access_status) co_return std::unexpected(access_status.error());
+  LaterTurnSearch search(
+      context, deletes_later_turns ? Clock::time_point::max() : Clock::now() + kSearchTimeout);
+  ApiStatus search_status = co_await search.FindTurns();
+  if (deletes_later_turns) {
+    // A 404 is left to the record's own deletion, which confirms it with a majority.
+    if (!search_status && search_status.error().status != 404) {
+      search_status.error().message += " Nothing was deleted.";
+      co_return std::unexpected(search_status.error());
+    }
+    // The record itself is the last, so that a repeat after a failure finds the remaining ones.
+    for (const std::string& response_id : search.GetIds()) {
+      const ApiResult<ChangeApplied> change = co_await DeleteById(context, response_id);
+      if (!change && change.error().status != 404) co_return std::unexpected(change.error());
+    }
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change,
+                               co_await DeleteById(context, context.id));
+  if (!deletes_later_turns && !search.GetIds().empty())
+    context.AddWarning("The records in 'later_turns.ids' still contain this record's text.");
+  const json later_turns = {{"ids", search.GetIds()},
+                            {"deleted", deletes_later_turns},
+                            {"is_complete", search_status.has_value()}};
+  co_return BuildChangeResponse(change, {{"id", context.id},
+                                         {"object", object_type},
+                                         {"deleted", true},
+                                         {"later_turns", later_turns}});
+}
+
+}  // namespace seqsplit

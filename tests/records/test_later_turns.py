@@ -1,0 +1,86 @@
+"""The deletion of a turn names the later turns that contain it, and can delete them too."""
+
+import pytest
+from api_support import CHAT_PATH, create_key
+from local_cluster import wait_until
+from selenium.webdriver.support.expected_conditions import alert_is_present
+from seqsplit_client import ApiError, Client
+
+
+@pytest.fixture
+def api_key(cluster):
+    return create_key(cluster, "Ana")["api_key"]
+
+
+@pytest.fixture
+def client(cluster, api_key):
+    return Client([node.url for node in cluster.nodes], api_key)
+
+
+def create_turn(client, text, previous_id=None, **fields):
+    body = {"input": text, "max_output_tokens": 16, "temperature": 0, **fields}
+    body["previous_response_id"] = previous_id
+    return client.request_json("POST", "/v1/responses", body)["id"]
+
+
+def continue_chat(client, messages, text, seed=0):
+    """Returns the response's ID, and the messages up to its answer."""
+    messages = [*messages, {"role": "user", "content": text}]
+    body = {"messages": messages, "max_tokens": 16, "min_tokens": 16, "temperature": 1}
+    reply = client.request_json("POST", CHAT_PATH, body | {"seed": seed})
+    return reply["id"], [*messages, reply["choices"][0]["message"]]
+
+
+def list_ids(client):
+    return {record["id"] for record in client.request_json("GET", "/v1/records")["data"]}
+
+
+def test_later_turns_are_found_across_branches_and_a_deleted_turn(client):
+    first_id, twin_id = (create_turn(client, "The code is 4711.") for _ in range(2))
+    other_ids = {twin_id, create_turn(client, "And then?", twin_id)}
+    second_id = create_turn(client, "And then?", first_id, instructions="Be brief.")
+    third_id = create_turn(client, "Why?", second_id)
+    branch_id = create_turn(client, "Who?", first_id)
+    reply = client.delete_record(second_id)
+    assert reply["later_turns"] == {"ids": [third_id], "deleted": False, "is_complete": True}
+    assert third_id in list_ids(client)
+    with pytest.raises(ApiError, match="keep or delete"):
+        client.request_json("DELETE", f"/v1/responses/{first_id}?later_turns=true")
+    turns = client.delete_record(first_id, delete_later_turns=True)["later_turns"]
+    assert turns == {"ids": [branch_id, third_id], "deleted": True, "is_complete": True}
+    assert list_ids(client) == other_ids
+
+
+def test_turns_that_a_client_sends_again_are_found_by_their_text(client):
+    first_id, messages = continue_chat(client, [], "The code is 4711.")
+    other_id, other_messages = continue_chat(client, [], "The code is 4711.", seed=1)
+    other_ids = {other_id, continue_chat(client, other_messages, "And then?")[0]}
+    system_message = {"role": "system", "content": "It is noon."}
+    second_id, _ = continue_chat(client, [system_message, *messages], "And then?")
+    third_id = create_turn(client, "Why?", second_id)
+    reply = client.request_json("DELETE", f"{CHAT_PATH}/{first_id}?later_turns=delete")
+    assert reply["later_turns"]["ids"] == [third_id, second_id]
+    assert list_ids(client) == other_ids
+
+
+def test_reply_says_that_absent_nodes_can_have_later_turns(start_cluster):
+    cluster = start_cluster(node_count=5)
+    node = cluster.nodes[0]
+    path = f"/v1/records/{create_turn(Client(node.url, cluster.api_key), 'Hi')}"
+    for absent_node in cluster.nodes[3:]:
+        absent_node.stop()
+    wait_until(lambda: not node.request_json("/v1/records")["is_complete"])
+    reply = node.request_json(path + "?later_turns=delete", method="DELETE", expected_status=503)
+    assert "Nothing was deleted" in reply["error"]["message"]
+    assert not node.request_json(path, method="DELETE")["later_turns"]["is_complete"]
+
+
+def test_page_offers_to_delete_the_later_turns(cluster, api_key, client, page):
+    create_turn(client, "And then?", create_turn(client, "The code is 4711."))
+    page.sign_in(cluster.nodes[0].url + "/#records", api_key)
+    page.find("#records tbody tr:last-child .delete").click()
+    page.browser.switch_to.alert.accept()
+    alert = wait_until(lambda: alert_is_present()(page.browser))
+    assert "later answers of its conversation (1)" in alert.text
+    alert.accept()
+    page.wait_for_text("#records", "None are stored")

@@ -15,6 +15,9 @@
 **Fix.** See [bulk deletion](../../docs/internals/replication.md#bulk-deletion). A gateway that does not restart can still serve with a rolled-back majority, so any change of its connections ends its generations.
 The sampling of clocks and the page's second pass by ID are gone. Schema 5 has the tables of 4; it keeps 0.2.4 from writing records without a generation, which an earlier marker would cover.
 
+**Failed fix.** To cover a survivor of a restore, a deletion first marked every record of a predecessor cluster. But a trial restore can be merged back, and its marker would then have erased the predecessor's future records.
+Two histories exchange no message that could order them, so those markers end at their wall-clock time.
+
 **Cost.** 24 bytes in a record; one catalog entry and up to two markers for each generation. A generation's first token waits for one majority write, which starts with the prefill. So it also waits while a majority's disks hang, until they count as failed after 5 s.
 
 **Limits.** An undelivered record of a gateway that was cut off between the check of its key and that write is not covered. Nor is a generation that the whole majority lost in an unnoticed rollback.

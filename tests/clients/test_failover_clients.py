@@ -77,6 +77,7 @@ def build_page_files(nodes):
         "/": b'<link rel="icon" href="data:,">',
         "/v1/cluster": json.dumps({"nodes": [{"url": n.url} for n in nodes]}).encode(),
         "/v1/records/resp_1/sources?limit=3": b"{}",
+        "/v1/me": b"{}",
         **{f"/{path.name}": path.read_bytes() for path in WEB_DIRECTORY.glob("*.js")},
     }
 
@@ -154,7 +155,7 @@ def test_wait_in_a_queue_does_not_count_as_a_failure(run_client):
     queued = [200, *[0.2, COMMENT] * 7]
     with run_mock_nodes() as start_node:
         nodes = [start_node(queued, [200, format_tokens(0, 4), DONE]), start_node(queued)]
-        nodes[0].files = {"/v1/records/resp_1/sources?limit=3": b"{}"}
+        nodes[0].files = {"/v1/records/resp_1/sources?limit=3": b"{}", "/v1/me": b"{}"}
         assert run_client(nodes) == ANSWER
 
 

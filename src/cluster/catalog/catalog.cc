@@ -81,7 +81,7 @@ Catalog::Catalog(LocalStore& store, ClusterClock& clock,
 void Catalog::Merge(const Entries& entries) {
   SaveCatalogEntries save;
   for (const wire::CatalogEntry& entry : entries) {
-    // A later bulk deletion of a release up to 0.2.4 has the same key, and covers more records.
+    // The marker of a later bulk deletion can have the same key, and cover more records.
     const bool is_new_deletion = entry.kind() == wire::CatalogEntry::DELETION &&
                                  (!IsDeleted(entry.key()) || ParseConversationKey(entry.key()));
     if (!Insert(entry)) continue;

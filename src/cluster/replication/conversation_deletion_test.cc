@@ -291,6 +291,7 @@ TEST(ConversationDeletionTest, MarkerFromAfterARestoreOrRecoveryErasesASurvivors
     const uint64_t cluster_id = original.ReadCopy(0, id).value().metadata().created_cluster_id();
 
     TestCluster restored(3);
+    restored.unix_ms = original.unix_ms;
     restored.RestartOnly({});
     for (int index = 0; index < 3; ++index) {
       restored.EditStoreState(index, [&](wire::StoreState& state) {
@@ -301,8 +302,16 @@ TEST(ConversationDeletionTest, MarkerFromAfterARestoreOrRecoveryErasesASurvivors
     RestartWithEntries(restored, BuildPredecessorEntries(is_recovery ? 0 : cluster_id, {"secret"}));
     DeleteRecordsWithoutConversation(restored, 1);
     EXPECT_THAT(restored.ListHolders(restored.CreateClosedRecord(0, 2)), SizeIs(3));
+    original.unix_ms = restored.unix_ms;
+    const std::string later_id = original.CreateClosedRecord(0, 2);
     RestartWithEntries(original, ListConversationMarkers(restored));
+    EXPECT_THAT(original.ListHolders(later_id), SizeIs(3));
     EXPECT_THAT(original.ListHolders(id), IsEmpty());
+    restored.unix_ms = original.unix_ms;
+    restored.RunFor(1s);
+    DeleteRecordsWithoutConversation(restored, 1);
+    RestartWithEntries(original, ListConversationMarkers(restored));
+    EXPECT_THAT(original.ListHolders(later_id), IsEmpty());
   }
 }
 

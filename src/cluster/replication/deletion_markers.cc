@@ -88,10 +88,14 @@ bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMeta
   }
   const auto is_marked = [&](uint64_t id) { return find_marker(id + scope) != nullptr; };
   if (record.generation_id() != 0) {
+    const auto precedes_marker = [&](uint64_t id) {
+      const wire::CatalogEntry* marker = find_marker(id + scope);
+      return marker != nullptr && record.created_unix_ms() < marker->record_created_unix_ms();
+    };
     const uint64_t cluster_id = record.created_cluster_id();
     return is_marked(record.generation_id()) ||
-           is_marked(ComputeClusterGenerationId(cluster_id, record.created_epoch())) ||
-           is_marked(ComputeClusterGenerationId(cluster_id, std::nullopt));
+           precedes_marker(ComputeClusterGenerationId(cluster_id, record.created_epoch())) ||
+           precedes_marker(ComputeClusterGenerationId(cluster_id, std::nullopt));
   }
   const wire::CatalogEntry* legacy_marker = find_marker(scope);
   return is_marked(kLegacyGenerationId) ||

@@ -10,7 +10,8 @@
 //
 // A restore or recovery can lose GENERATION entries, and earlier releases wrote none. So the
 // deletion also marks the implicit generations of each predecessor cluster, each earlier epoch, and
-// the records without a generation ID.
+// the records without a generation ID. A predecessor can keep serving, as beside a trial restore,
+// and no message orders two such histories. So only for those markers, the wall clocks decide.
 
 #include <cstdint>
 #include <functional>

@@ -77,7 +77,7 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
         wire::CatalogEntry::GENERATION, FormatGenerationKey(call.principal, id));
     const auto add_marker = [&](uint64_t scope) {
       const std::string key = FormatConversationKey(call.principal, id + scope);
-      if (!context.catalog.IsDeleted(key))
+      if (!context.catalog.IsDeleted(key) || (generation == nullptr && id != kLegacyGenerationId))
         *markers.Add() = BuildConversationMarker(context, key, generation);
     };
     add_marker(0);

@@ -16,10 +16,13 @@
 The sampling of clocks and the page's second pass by ID are gone. Schema 5 has the tables of 4; it keeps 0.2.4 from writing records without a generation, which an earlier marker would cover.
 
 **Failed fix.** To cover a survivor of a restore, a deletion first marked every record of a predecessor cluster. But a trial restore can be merged back, and its marker would then have erased the predecessor's future records.
-Two histories exchange no message that could order them, so those markers end at their wall-clock time.
+Two histories exchange no message that could order them, so between them a marker ends at its wall-clock time. Limiting only the predecessor's marker was not enough:
+the backup also has the entries of generations that are still open.
 
 **Cost.** 24 bytes in a record; one catalog entry and up to two markers for each generation. A generation's first token waits for one majority write, which starts with the prefill. So it also waits while a majority's disks hang, until they count as failed after 5 s.
+On three nodes of one busy host with `random:tiny`, the first request after a deletion took 0.7 to 1.6 ms longer than the second (medians of 30, three runs).
 
 **Limits.** An undelivered record of a gateway that was cut off between the check of its key and that write is not covered. Nor is a generation that the whole majority lost in an unnoticed rollback.
+If a clock has ever been ahead, a trial restore's deletion covers its predecessor's records up to that time when the two are merged.
 
 **Tests.** `conversation_deletion_test.cc`, and `test_bulk_deletion_covers_an_unstored_response`. That one and `EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack` were expected failures.

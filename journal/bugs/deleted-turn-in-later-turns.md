@@ -13,6 +13,7 @@
 Schema 5 indexes earlier releases' follow-ups by their first message's size, since a store has no tokenizer. The deletion of such a record reads those and compares their text.
 
 **Cost.** 19 bytes for each earlier turn. A deletion first reads its record and one list, for at most 2 s.
+On three nodes of one busy host it took 12 to 17 ms instead of 11 to 15 ms (short records, medians of 30, three alternating runs).
 
 **Limits.** A client that edits or drops earlier messages hides the link. A follow-up that has no token yet, or has `store: false`, is not listed.
 

@@ -315,6 +315,29 @@ TEST(ConversationDeletionTest, MarkerFromAfterARestoreOrRecoveryErasesASurvivors
   }
 }
 
+TEST(ConversationDeletionTest, MarkerOfATrialRestoreKeepsLaterRecordsOfAnOpenGeneration) {
+  TestCluster original(3);
+  const std::string id = original.CreateClosedRecord(0, 2);
+
+  TestCluster trial(3);
+  trial.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    trial.EditStoreState(index, [](wire::StoreState& state) {
+      state.mutable_voter()->mutable_configuration()->mutable_identity()->set_cluster_id(77);
+    });
+  }
+  RestartWithEntries(trial, original.GetNode(1).store->LoadSnapshot().catalog);
+  DeleteRecordsWithoutConversation(trial, 1);
+
+  original.unix_ms = trial.unix_ms + 1000;
+  const std::string later_id = original.CreateClosedRecord(0, 2);
+  RestartWithEntries(original, ListConversationMarkers(trial));
+  EXPECT_THAT(original.ListHolders(id), IsEmpty());
+  EXPECT_THAT(original.ListHolders(later_id), SizeIs(3));
+  DeleteRecordsWithoutConversation(original, 1);
+  EXPECT_THAT(original.ListHolders(later_id), IsEmpty());
+}
+
 TEST(ConversationDeletionTest, EmptyIdErasesAnAbsentRecordAfterACrashOfAllNodes) {
   TestCluster cluster(7);
   cluster.CreateClosedRecord(0, 2);

@@ -70,6 +70,14 @@ std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::st
   return ParseKey(kGenerationKeyPrefix, key);
 }
 
+MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker) {
+  MarkerOrigin origin;
+  const char* end = marker.value().data() + marker.value().size();
+  const char* separator = std::from_chars(marker.value().data(), end, origin.latest_unix_ms).ptr;
+  if (separator != end) std::from_chars(separator + 1, end, origin.history_id);
+  return origin;
+}
+
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record) {
   const auto find_marker = [&](uint64_t hash) {
     const wire::CatalogEntry* marker =
@@ -86,19 +94,20 @@ bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMeta
     if (!record.has_has_turn_index() || record.has_turn_index()) return false;
     scope = kProgramConversationsHash;
   }
-  const auto is_marked = [&](uint64_t id) { return find_marker(id + scope) != nullptr; };
   if (record.generation_id() != 0) {
-    const auto precedes_marker = [&](uint64_t id) {
-      const wire::CatalogEntry* marker = find_marker(id + scope);
-      return marker != nullptr && record.created_unix_ms() < marker->record_created_unix_ms();
-    };
     const uint64_t cluster_id = record.created_cluster_id();
-    return is_marked(record.generation_id()) ||
-           precedes_marker(ComputeClusterGenerationId(cluster_id, record.created_epoch())) ||
-           precedes_marker(ComputeClusterGenerationId(cluster_id, std::nullopt));
+    const uint64_t history_id = ComputeClusterGenerationId(cluster_id, record.created_epoch());
+    const auto is_covered = [&](uint64_t generation_id) {
+      const wire::CatalogEntry* marker = find_marker(generation_id + scope);
+      if (marker == nullptr) return false;
+      const MarkerOrigin origin = ParseMarkerOrigin(*marker);
+      return origin.history_id == history_id || record.created_unix_ms() < origin.latest_unix_ms;
+    };
+    return is_covered(record.generation_id()) || is_covered(history_id) ||
+           is_covered(ComputeClusterGenerationId(cluster_id, std::nullopt));
   }
   const wire::CatalogEntry* legacy_marker = find_marker(scope);
-  return is_marked(kLegacyGenerationId) ||
+  return find_marker(kLegacyGenerationId + scope) != nullptr ||
          (legacy_marker != nullptr && PrecedesLegacyMarker(record, *legacy_marker));
 }
 

@@ -8,10 +8,11 @@
 // The deletion writes a marker for each of the person's generations, and later records get new
 // ones.
 //
-// A restore or recovery can lose GENERATION entries, and earlier releases wrote none. So the
-// deletion also marks the implicit generations of each predecessor cluster, each earlier epoch, and
-// the records without a generation ID. A predecessor can keep serving, as beside a trial restore,
-// and no message orders two such histories. So only for those markers, the wall clocks decide.
+// A restore can lose GENERATION entries, and earlier releases wrote none. So the deletion also
+// marks the implicit generations of each predecessor cluster, each earlier epoch, and the records
+// without a generation ID. No message orders two histories, such as a cluster and its trial
+// restore. So a marker covers the records of another cluster or epoch only up to its wall-clock
+// time.
 
 #include <cstdint>
 #include <functional>
@@ -51,6 +52,14 @@ std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::st
 inline int64_t GetSettingVersionLimit(const wire::CatalogEntry& entry) {
   return entry.has_setting_version_limit() ? entry.setting_version_limit() : INT64_MAX;
 }
+
+// The first two numbers in the value of a generation's marker.
+struct MarkerOrigin {
+  int64_t latest_unix_ms = 0;  // As in StoreState.
+  uint64_t history_id = 0;     // ComputeClusterGenerationId of the writer's cluster and epoch.
+};
+
+MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker);
 
 // True if the deletion of its conversation, or a bulk deletion, covers `record`.
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record);

@@ -26,6 +26,11 @@ std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& conte
   return ids;
 }
 
+uint64_t ComputeHistoryId(const ReplicationContext& context) {
+  const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
+  return ComputeClusterGenerationId(identity.cluster_id(), identity.epoch());
+}
+
 // The marker lasts as long as that of a record that is created now, and as its generation's entry.
 wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
                                            const std::string& key,
@@ -40,8 +45,10 @@ wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
   record.set_retention_ms(context.clock.GetRetentionMs());
   wire::CatalogEntry marker =
       context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
-  // The value orders the markers of concurrent deletions, whose versions can be equal.
-  marker.set_value(fmt::format("{} {}", record.created_unix_ms(), record.retention_ms()));
+  // After the MarkerOrigin, the value orders the markers of concurrent deletions.
+  marker.set_value(
+      fmt::format("{} {} {} {}", std::max(context.clock.GetLatestUnixMs(), context.core.unix_ms),
+                  ComputeHistoryId(context), record.created_unix_ms(), record.retention_ms()));
   return marker;
 }
 
@@ -77,8 +84,11 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
         wire::CatalogEntry::GENERATION, FormatGenerationKey(call.principal, id));
     const auto add_marker = [&](uint64_t scope) {
       const std::string key = FormatConversationKey(call.principal, id + scope);
-      if (!context.catalog.IsDeleted(key) || (generation == nullptr && id != kLegacyGenerationId))
-        *markers.Add() = BuildConversationMarker(context, key, generation);
+      const wire::CatalogEntry* marker = context.catalog.Find(wire::CatalogEntry::DELETION, key);
+      const bool is_covered = marker != nullptr &&
+                              (generation != nullptr || id == kLegacyGenerationId) &&
+                              ParseMarkerOrigin(*marker).history_id == ComputeHistoryId(context);
+      if (!is_covered) *markers.Add() = BuildConversationMarker(context, key, generation);
     };
     add_marker(0);
     if (call.includes_program_conversations) add_marker(kProgramConversationsHash);

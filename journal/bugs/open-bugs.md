@@ -28,7 +28,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, as does knowing which terms an amendment leaves, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
 | An amount that a tracked change covers in part; a superscript; a comment that is not called one | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
 | A file's own `Document:` line | In plain text it has the bytes of a label ([document-line-inside-a-file.md](document-line-inside-a-file.md)) |
-| A call as text with `tool_choice: "none"` | Without its marker, a call is ordinary JSON ([call-written-as-text.md](call-written-as-text.md)) |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |

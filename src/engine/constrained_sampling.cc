@@ -14,12 +14,23 @@ constexpr uint64_t kRedrawSeedOffset = 0x9E3779B97F4A7C15;
 }  // namespace
 
 std::optional<TokenId> SampleAllowedToken(std::span<const float> logits, SamplingRequest request,
-                                          GrammarMatcher& matcher) {
+                                          GrammarMatcher& matcher,
+                                          std::span<const TokenId> prompt_tokens) {
   const TokenId first_token = SampleToken(logits, request);
-  if (matcher.TryAppendToken(first_token)) return first_token;
+  // After a forbidden marker, the next best tokens start the same call without it.
+  const bool starts_call =
+      matcher.ForbidsCalls() && (matcher.StartsForbiddenCall(first_token) ||
+                                 matcher.StartsForbiddenCall(SampleToken(logits, {})));
+  if (!starts_call && matcher.TryAppendToken(first_token)) return first_token;
 
-  const std::vector<TokenId> allowed_tokens =
-      matcher.FindBestTokens(logits, request.temperature > 0 ? kRedrawTokenCount : 1);
+  const size_t count = request.temperature > 0 ? kRedrawTokenCount : 1;
+  const TokenFilter filter = starts_call ? TokenFilter::kWordStart
+                             : matcher.EndsNumber(first_token, prompt_tokens)
+                                 ? TokenFilter::kNoLeadingDigit
+                                 : TokenFilter::kAll;
+  std::vector<TokenId> allowed_tokens = matcher.FindBestTokens(logits, count, filter);
+  if (allowed_tokens.empty() && filter != TokenFilter::kAll)
+    allowed_tokens = matcher.FindBestTokens(logits, count);
   if (allowed_tokens.empty()) return std::nullopt;
   std::vector<float> allowed_logits(allowed_tokens.size());
   std::ranges::transform(allowed_tokens, allowed_logits.begin(),

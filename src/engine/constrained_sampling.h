@@ -9,8 +9,11 @@
 namespace seqsplit {
 
 // Samples a token that `matcher` allows, and appends it there. That is SampleToken's result if it
-// is allowed. Returns nothing if no token is. Stored responses depend on every step of this.
+// is allowed. A rejected separator ends its number, unless the grammar requires another digit.
+// A word replaces a forbidden call. Returns nothing if no token is. Stored responses depend on
+// every step of this.
 std::optional<TokenId> SampleAllowedToken(std::span<const float> logits, SamplingRequest request,
-                                          GrammarMatcher& matcher);
+                                          GrammarMatcher& matcher,
+                                          std::span<const TokenId> prompt_tokens = {});
 
 }  // namespace seqsplit

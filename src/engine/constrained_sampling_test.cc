@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -14,21 +15,104 @@ TEST(ConstrainedSamplingTest, DrawsAllowedTokensInTheirOriginalProportions) {
   const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
   const wire::Grammar grammar =
       BuildAnswerGrammar({.text_schema = R"({"type": "integer"})"}, {}, tokenizer);
-  GrammarMatcher matcher = GrammarMatcher::Compile(grammar, tokenizer).value();
   std::vector<float> logits(tokenizer.GetVocabularySize(), -100);
   logits['x'] = std::log(10.0F);
   logits['1'] = std::log(3.0F);
   logits['y'] = std::log(2.0F);
   logits['2'] = 0;
+  const auto sample_first_token = [&](const SamplingRequest& request) {
+    GrammarMatcher matcher = GrammarMatcher::Compile(grammar, tokenizer).value();
+    return SampleAllowedToken(logits, request, matcher).value();
+  };
   constexpr int kDrawCount = 4000;
   std::map<TokenId, int> counts;
   for (int position = 0; position < kDrawCount; ++position) {
-    ++counts[SampleAllowedToken(logits, {.temperature = 1, .position = position}, matcher).value()];
+    ++counts[sample_first_token({.temperature = 1, .position = position})];
   }
   EXPECT_EQ(counts['1'] + counts['2'], kDrawCount);
   EXPECT_NEAR(counts['1'], 0.75 * kDrawCount, 0.025 * kDrawCount);
-  EXPECT_EQ(SampleAllowedToken(logits, {}, matcher), '1');
-  EXPECT_EQ(SampleAllowedToken(logits, {.temperature = 1, .top_k = 1}, matcher), '1');
+  EXPECT_EQ(sample_first_token({}), '1');
+  EXPECT_EQ(sample_first_token({.temperature = 1, .top_k = 1}), '1');
+}
+
+// Returns the answer of a model that prefers each byte of `intended_text`, then the byte after it,
+// and then the end of the answer.
+std::string SampleAnswer(const char* schema, std::string_view intended_text,
+                         std::string_view prompt, bool ends_number_at_separator = true) {
+  const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
+  wire::Grammar grammar = BuildAnswerGrammar({.text_schema = schema}, {}, tokenizer);
+  if (!ends_number_at_separator) grammar.clear_ends_number_at_separator();
+  GrammarMatcher matcher = GrammarMatcher::Compile(grammar, tokenizer).value();
+  std::vector<TokenId> prompt_tokens;
+  for (const uint8_t byte : prompt) prompt_tokens.push_back(byte);
+  for (std::string answer;;) {
+    std::vector<float> logits(tokenizer.GetVocabularySize());
+    logits[tokenizer.GetEndOfSequenceTokens().front()] = 1;
+    if (intended_text.size() > 1) logits[intended_text[1]] = 2;
+    if (!intended_text.empty()) logits[intended_text[0]] = 3;
+    const TokenId token_id = SampleAllowedToken(logits, {}, matcher, prompt_tokens).value();
+    if (tokenizer.IsEndOfSequence(token_id)) return answer;
+    answer += static_cast<char>(token_id);
+    intended_text.remove_prefix(intended_text.find(answer.back()) + 1);
+  }
+}
+
+constexpr char kIntegerSchema[] = R"({"type": "integer"})";
+
+TEST(ConstrainedSamplingTest, JoinsDigitsOnlyAcrossAGroupSeparator) {
+  for (const auto& [intended_text, prompt, expected] :
+       std::vector<std::array<const char*, 3>>{{"975.50", "$975.50.", "975"},
+                                               {"975.50", "", "975"},
+                                               {"975,50", "975,50 €", "975"},
+                                               {"3.125", "3.125%", "3"},
+                                               {"10-15", "", "10"},
+                                               {"3/4", "", "3"},
+                                               {"12:30", "", "12"},
+                                               {"2x4", "", "2"},
+                                               {"1,250", "", "1250"},
+                                               {"1,250", "1, 2. $1,250, due", "1250"},
+                                               {"1,250,000.75", "$1,250,000.75", "1250000"},
+                                               {"1,25,000", "1,25,000", "125000"},
+                                               {"1.250", "1.250 €", "1250"},
+                                               {"12.500,40", "12.500,40", "12500"},
+                                               {"4'200", "", "4200"}}) {
+    EXPECT_EQ(SampleAnswer(kIntegerSchema, intended_text, prompt), expected) << prompt;
+  }
+}
+
+TEST(ConstrainedSamplingTest, JoinsDigitsThatTheGrammarRequires) {
+  EXPECT_EQ(SampleAnswer(R"({"type": "string", "pattern": "^[0-9]{7}$"})", R"("555-0142")", ""),
+            R"("5550142")");
+}
+
+TEST(ConstrainedSamplingTest, GrammarOfAnEarlierReleaseKeepsItsTokens) {
+  EXPECT_EQ(SampleAnswer(kIntegerSchema, "975.50", "", /*ends_number_at_separator=*/false),
+            "97550");
+}
+
+TEST(ConstrainedSamplingTest, WordReplacesTheMarkerOfAForbiddenCall) {
+  constexpr TokenId kMarkerToken = 258;
+  TokenizerData data = BuildByteTokenizerData();
+  data.added_tokens.push_back({kMarkerToken, "<|tool_call|>", true});
+  const Tokenizer tokenizer = Tokenizer::Create(data).value();
+  wire::Grammar grammar = BuildAnswerGrammar(
+      {.has_tool_definitions = true, .call_syntax = FindToolCallSyntax("<|tool_call|>").value()},
+      {}, tokenizer);
+  std::vector<float> logits(tokenizer.GetVocabularySize(), -100);
+  const auto sample_first_token = [&](const SamplingRequest& request) {
+    GrammarMatcher matcher = GrammarMatcher::Compile(grammar, tokenizer).value();
+    return SampleAllowedToken(logits, request, matcher).value();
+  };
+  logits['T'] = 1;
+  logits[tokenizer.GetEndOfSequenceTokens().front()] = 2;
+  logits['['] = 3;
+  EXPECT_EQ(sample_first_token({}), '[');  // JSON that the user asked for.
+  logits[kMarkerToken] = 4;
+  EXPECT_EQ(sample_first_token({}), 'T');
+  for (int position = 0; position < 20; ++position)
+    EXPECT_EQ(sample_first_token({.temperature = 1, .position = position}), 'T');
+  grammar.clear_forbidden_call_marker();  // As in records before release 0.3.0.
+  EXPECT_EQ(sample_first_token({}), '[');
 }
 
 }  // namespace

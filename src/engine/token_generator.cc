@@ -118,7 +118,7 @@ wire::Token TokenGenerator::GenerateToken(std::span<const float> logits) {
   request.excluded_tokens = excluded_tokens;
   const std::span<const float> penalized_logits = penalties_.ApplyPenalties(logits);
   const std::optional<TokenId> sampled_token =
-      matcher_ ? SampleAllowedToken(penalized_logits, request, *matcher_)
+      matcher_ ? SampleAllowedToken(penalized_logits, request, *matcher_, GetPromptTokens(header_))
                : SampleToken(penalized_logits, request);
   wire::Token token;
   token.set_index(token_count_++);

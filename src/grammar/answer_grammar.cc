@@ -116,6 +116,9 @@ wire::Grammar BuildAnswerGrammar(const AnswerStructure& structure,
   }
   wire::Grammar grammar;
   grammar.set_library(std::string(GetGrammarLibrary()));
+  grammar.set_ends_number_at_separator(true);
+  if (structure.tools.empty() && structure.AllowsFreeText())
+    grammar.set_forbidden_call_marker(structure.call_syntax.marker);
   grammar.set_structural_tag(
       Json{{"type", "structural_tag"}, {"format", std::move(format)}}.dump());
   for (TokenId token_id = 0; token_id < tokenizer.GetVocabularySize(); ++token_id) {

@@ -6,6 +6,7 @@
 
 #include "grammar/automaton_cache.h"
 #include "grammar/bounded_parser.h"
+#include "grammar/number_separator.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -61,13 +62,30 @@ class PrefixSearch {
   int64_t step_count_ = 0;
 };
 
+// Uses no Unicode table, whose version would decide tokens. The excluded lead bytes are those of
+// signs, punctuation and emoji.
+bool StartsWord(std::string_view bytes) {
+  if (bytes.starts_with(' ')) bytes.remove_prefix(1);
+  if (bytes.empty() || bytes.starts_with("\xE3\x80")) return false;
+  const auto byte = static_cast<uint8_t>(bytes[0]);
+  return (byte >= 'A' && byte <= 'Z') || (byte >= 'a' && byte <= 'z') ||
+         (byte >= 0xC3 && byte <= 0xED && byte != 0xE2);
+}
+
+bool PassesFilter(std::string_view bytes, TokenFilter filter) {
+  if (filter == TokenFilter::kWordStart) return StartsWord(bytes);
+  return filter == TokenFilter::kAll || !StartsWithAsciiDigit(bytes);
+}
+
 }  // namespace
 
 std::string_view GetGrammarLibrary() { return "xgrammar " XGRAMMAR_VERSION; }
 
 GrammarMatcher::GrammarMatcher(const wire::Grammar& grammar, Tokenizer tokenizer)
     : tokenizer_(std::move(tokenizer)),
-      marker_tokens_(grammar.marker_tokens().begin(), grammar.marker_tokens().end()) {}
+      marker_tokens_(grammar.marker_tokens().begin(), grammar.marker_tokens().end()),
+      ends_number_at_separator_(grammar.ends_number_at_separator()),
+      forbidden_call_marker_(grammar.forbidden_call_marker()) {}
 
 GrammarMatcher::GrammarMatcher(GrammarMatcher&&) noexcept = default;
 GrammarMatcher& GrammarMatcher::operator=(GrammarMatcher&&) noexcept = default;
@@ -107,15 +125,28 @@ bool GrammarMatcher::TryAppendToken(TokenId token_id) {
   }
   parser_->CommitPosition(std::move(position));
   partial_character_ = *std::move(partial_character);
+  const size_t digit_offset = bytes.find_last_not_of("0123456789") + 1;
+  if (digit_offset > 0) trailing_digits_.clear();
+  trailing_digits_ += bytes.substr(digit_offset);
   return true;
 }
 
-std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logits, size_t count) {
+bool GrammarMatcher::EndsNumber(TokenId rejected_token,
+                                std::span<const TokenId> prompt_tokens) const {
+  if (!ends_number_at_separator_ || trailing_digits_.empty()) return false;
+  std::string prompt;
+  for (const TokenId token_id : prompt_tokens) prompt += tokenizer_.GetTokenBytes(token_id);
+  return IsNumberTerminator(trailing_digits_, tokenizer_.GetTokenBytes(rejected_token), prompt);
+}
+
+std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logits, size_t count,
+                                                    TokenFilter filter) {
   PrefixSearch search(*parser_);
   std::vector<TokenId> best_tokens;
   const auto is_allowed = [&](TokenId token_id) {
-    if (tokenizer_.IsEndOfSequence(token_id)) return parser_->GetCommittedPosition().can_end;
     const std::string_view bytes = GetMatchedBytes(token_id);
+    if (!PassesFilter(bytes, filter)) return false;
+    if (tokenizer_.IsEndOfSequence(token_id)) return parser_->GetCommittedPosition().can_end;
     if (search.GetStepCount() > kMaxSearchStepCount && (!best_tokens.empty() || bytes.size() > 1))
       return false;
     return !bytes.empty() && search.IsAllowed(bytes) && FindPartialCharacter(bytes);

@@ -16,6 +16,8 @@ class BoundedParser;
 // Returns the value of wire::Grammar::library that this build runs.
 std::string_view GetGrammarLibrary();
 
+enum class TokenFilter : uint8_t { kAll, kNoLeadingDigit, kWordStart };
+
 // The state of a grammar after a response's tokens so far. It tests single tokens, so no work
 // depends on the size of the vocabulary until one is rejected. Not thread-safe.
 class GrammarMatcher {
@@ -34,7 +36,16 @@ class GrammarMatcher {
 
   // Returns at most `count` allowed tokens, by descending logit and then by ID. If a grammar is so
   // ambiguous that the search reaches its limit, it omits the worse ones first.
-  std::vector<TokenId> FindBestTokens(std::span<const float> logits, size_t count);
+  std::vector<TokenId> FindBestTokens(std::span<const float> logits, size_t count,
+                                      TokenFilter filter = TokenFilter::kAll);
+
+  bool ForbidsCalls() const { return !forbidden_call_marker_.empty(); }
+  bool StartsForbiddenCall(TokenId token_id) const {
+    return ForbidsCalls() && tokenizer_.GetTokenBytes(token_id) == forbidden_call_marker_;
+  }
+
+  // Returns whether no digit may replace `rejected_token`; see IsNumberTerminator.
+  bool EndsNumber(TokenId rejected_token, std::span<const TokenId> prompt_tokens) const;
 
   // Returns whether the parser has reached a limit on its work. It then allows only a part of the
   // grammar's texts.
@@ -52,7 +63,10 @@ class GrammarMatcher {
 
   Tokenizer tokenizer_;
   std::vector<TokenId> marker_tokens_;
+  bool ends_number_at_separator_;
+  std::string forbidden_call_marker_;
   std::string partial_character_;
+  std::string trailing_digits_;  // Of the appended tokens' text.
   std::unique_ptr<BoundedParser> parser_;
 };
 

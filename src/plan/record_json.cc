@@ -94,6 +94,10 @@ json FormatSampling(const wire::SamplingSettings& sampling) {
     object["grammar"] = {{"library", sampling.grammar().library()},
                          {"structural_tag", sampling.grammar().structural_tag()},
                          {"marker_tokens", sampling.grammar().marker_tokens()}};
+    if (sampling.grammar().ends_number_at_separator())
+      object["grammar"]["ends_number_at_separator"] = true;
+    if (const std::string& marker = sampling.grammar().forbidden_call_marker(); !marker.empty())
+      object["grammar"]["forbidden_call_marker"] = marker;
   }
   return object;
 }
@@ -105,6 +109,10 @@ wire::Grammar ParseGrammar(const JsonFields& fields) {
   for (const TokenId token_id : fields.Get<std::vector<TokenId>>("marker_tokens")) {
     grammar.add_marker_tokens(token_id);
   }
+  if (fields.Contains("ends_number_at_separator"))
+    grammar.set_ends_number_at_separator(fields.Get<bool>("ends_number_at_separator"));
+  if (fields.Contains("forbidden_call_marker"))
+    grammar.set_forbidden_call_marker(fields.Get<std::string>("forbidden_call_marker"));
   return grammar;
 }
 

@@ -82,21 +82,3 @@ def test_document_line_inside_a_file_does_not_end_it(start_cluster):
     text = f"Document: lease.txt\n\n{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
     match = find_citation_match(start_cluster, [text], "The lease sets a deposit of $8,000")
     check_known_issue(match is not None, "$8,000 has no match")
-
-
-@mark_known_issue("a real model imitates the call as text; random weights show only the prompt")
-def test_prompt_with_tool_choice_none_has_no_call_of_an_unlisted_tool(cluster):
-    node = cluster.nodes[0]
-    call = {"id": "1", "type": "function", "function": {"name": "find", "arguments": "{}"}}
-    messages = [
-        {"role": "user", "content": "What is the rent of unit A?"},
-        {"role": "assistant", "tool_calls": [call]},
-        {"role": "tool", "tool_call_id": "1", "content": "4100"},
-        {"role": "user", "content": "And unit B?"},
-    ]
-    tools = [{"type": "function", "function": {"name": "find", "description": "Returns a rent"}}]
-    body = {"messages": messages, "tools": tools, "tool_choice": "none", "max_tokens": 1}
-    record = node.request_json(f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}")
-    prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
-    assert b"And unit B?" in prompt
-    check_known_issue(b"Returns a rent" in prompt or b'"arguments"' not in prompt, prompt)

@@ -32,6 +32,29 @@ bool IsObjectSchema(const ordered_json& schema) {
                               [&](const char* keyword) { return schema.contains(keyword); });
 }
 
+// Replaces the type "integer" with the equivalent "number" and "multipleOf". A model that reads
+// "integer" writes $975.50 as 97550. With "number" it starts the decimals, where the grammar ends
+// the value. See journal/bugs/digits-joined-across-a-separator.md.
+void RestateIntegerTypes(ordered_json& schema) {
+  if (schema.is_array()) std::for_each(schema.begin(), schema.end(), RestateIntegerTypes);
+  if (!schema.is_object()) return;
+  for (const char* keyword :
+       {"items", "prefixItems", "additionalProperties", "anyOf", "oneOf", "allOf"}) {
+    if (schema.contains(keyword)) RestateIntegerTypes(schema[keyword]);
+  }
+  for (const char* keyword : {"properties", "$defs", "definitions"}) {
+    if (schema.contains(keyword))
+      std::for_each(schema[keyword].begin(), schema[keyword].end(), RestateIntegerTypes);
+  }
+  if (!schema.contains("type")) return;
+  // Iteration over a string value yields that value.
+  ordered_json& types = schema["type"];
+  const auto type = std::find(types.begin(), types.end(), "integer");
+  if (type == types.end() || std::count(types.begin(), types.end(), "number") > 0) return;
+  *type = "number";
+  schema.emplace("multipleOf", 1);
+}
+
 class StructureParser {
  public:
   StructureParser(RequestFields& fields, std::string_view body_text, ApiDialect dialect,
@@ -140,6 +163,7 @@ class StructureParser {
                                             ValueNotation::kJson, /*is_strict=*/true));
     structure_.text_schema = std::move(normalized.json_text);
     request_.forced_property_count = normalized.property_count;
+    RestateIntegerTypes(schema);
     if (description) schema.emplace("description", *description);
     options_.format_instruction =
         fmt::format("{}a value of this schema: {}", kFormatInstructionOpening, schema.dump());
@@ -253,6 +277,7 @@ class StructureParser {
       }
     }
     structure_.has_tool_definitions = true;
+    RestateIntegerTypes(parameters);
     return ordered_json{{"name", name}, {"description", description}, {"parameters", parameters}};
   }
 

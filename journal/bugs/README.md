@@ -273,6 +273,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The default token limit still refused a fitting prompt above `max_model_len`](default-token-limit-above-context-limit.md)
 - [Nodes on an unconfirmed model refused requests during the next change](unconfirmed-model-counts-as-replaced.md)
 - [A node that missed new sampling defaults answered with the old ones](missed-sampling-defaults.md)
+- [Nodes that named their own model had different sampling defaults](local-sampling-defaults.md)
 - [Long documents occupied every thread that waits for the encoder](long-documents-occupy-encoder-threads.md)
 - [A retention limit from before a restore erased later records](lost-retention-limit-erases-later-records.md)
 - [`restore` accepted a backup with a damaged record](restore-accepts-damaged-record.md)
@@ -321,6 +322,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A file's own `Document:` line starts another document](document-line-inside-a-file.md)
 - [`extract` dropped a half's value without a warning](extraction-in-halves.md)
 - [A call is written as text with `tool_choice: "none"`](call-written-as-text.md)
+- [The dashboard counted a retry as a second question](retry-counted-as-a-question.md)
+- [An integer property turned $975.50 into 97550](digits-joined-across-a-separator.md)
 - [The Python client repeated a request whose choice was erased](erased-choice-was-retried.md)
 - [A long `Seqsplit-Warning` made nginx answer 502](warning-header-size.md)
 - [Paging `input_items` repeated items](input-item-ids.md)

@@ -6,6 +6,6 @@
 
 **Fix.** A copy has a manifest with every file's SHA-256, which each load checks. A local model replaces a copy only if all its files equal the offered ones.
 The model hash could not be extended, because records and calibration tables store it. A copy of 0.2.0 is taken as it is at the first start, and a model
-that a node's own configuration names is still compared by the model hash alone.
+that a node's own configuration names is [compared in heartbeats](local-sampling-defaults.md).
 
 **Test.** `test_changed_sampling_defaults_are_copied_again` in `tests/models/test_model_files.py`.

@@ -9,6 +9,7 @@
 #include "cluster/gateway/gateway.h"
 #include "cluster/gateway/request_log.h"
 #include "cluster/replication.h"
+#include "cluster/sampling_agreement.h"
 #include "cluster/scheduler/scheduler.h"
 #include "cluster/view_json.h"
 #include "cluster/worker/worker.h"
@@ -88,7 +89,8 @@ struct NodeCore::Components {
 
   void HandleSessionMessage(const NodeId& sender, const wire::SessionMessage& message,
                             SharedBytes attachment) {
-    if (message.has_request_summary()) request_log.AddSummary(sender, message.request_summary());
+    if (message.has_request_summary())
+      request_log.AddSummary(sender, message.request_summary(), session.GetTime());
     if (message.has_holdings_query()) AnswerHoldingsQuery(sender, message.holdings_query());
     scheduler.HandleMessage(sender, message);
     gateway.HandleMessage(sender, message);
@@ -222,11 +224,13 @@ struct NodeCore::Components {
 
   StatusRead ReadStatus(const ReadStatusCall& call) {
     const ClusterView& view = session.view;
+    const bool has_disputed_defaults = AreSamplingDefaultsDisputed(view);
     const bool is_ready = replication.CanCommit() && !replication.IsBeingRestored() &&
                           view.IsReachable(view.scheduler) && !session.GetSelf().is_draining &&
-                          !session.is_model_replaced;
+                          !session.is_model_replaced && !has_disputed_defaults;
     nlohmann::json status = FormatViewJson(view);
     status["is_ready"] = is_ready;
+    if (has_disputed_defaults) status["model_error"] = kDisputedDefaultsMessage;
     status["model_hash"] = session.GetModel().model_hash;
     status["numerics_version"] = kNumericsVersion;
     status.update(FormatSettingsJson(*cluster_settings));

@@ -167,6 +167,27 @@ def test_changed_sampling_defaults_are_copied_again(start_cluster, tmp_path, is_
     assert choices[0] == choices[1]
 
 
+def test_node_with_other_local_sampling_defaults_starts_no_answer(start_cluster, tmp_path):
+    model = save_chat_model(tmp_path / "model")
+    other_model = shutil.copytree(model, tmp_path / "other")
+    (other_model / "generation_config.json").write_text('{"do_sample": true, "temperature": 8.0}')
+    (model / "generation_config.json").write_text('{"do_sample": true, "temperature": 0.0}')
+    cluster = start_cluster(node_count=2, model=model)
+    node = cluster.describe_new_node("node2", "--model", other_model)
+    cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: "generation defaults" in read_model_error(node))
+    error = node.request_json(CHAT_PATH, build_chat_body(), 503)["error"]
+    assert "generation defaults" in error["message"]
+    cluster.nodes[1].complete_chat()
+
+
+def read_model_error(node):
+    try:
+        return json.load(node.open_url("/v1/cluster")).get("model_error", "")
+    except OSError:
+        return ""
+
+
 def test_gguf_file_without_its_suffix_is_copied(start_cluster, tmp_path):
     path = tmp_path / "hidden" / "sha256-0123"
     path.parent.mkdir()

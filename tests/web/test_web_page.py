@@ -227,6 +227,19 @@ def test_search_that_outlasts_a_sign_out_raises_no_error(page, staff_key):
     )
 
 
+def test_dashboard_counts_a_retried_question_once_from_its_first_attempt(start_cluster, page):
+    cluster = start_cluster(node_count=2, deadline_ms=100)
+    page.sign_in(cluster.nodes[0].url, cluster.api_key)
+    page.browser.execute_script("arguments[0].value = 'a'.repeat(30000)", page.find("textarea"))
+    page.ask_question("?")
+    page.wait_for_answers(1)
+    page.browser.get(f"{cluster.nodes[0].url}/#dashboard")
+    page.wait_for_text("#tiles", "On time0%Questions1Late1Refused0")
+    assert "Retried" in page.find("#requests").text
+    retry, *_, first_attempt = cluster.nodes[1].request_json("/v1/cluster")["requests"]
+    assert retry["retry_delay_ms"] > first_attempt["retry_delay_ms"] == 0
+
+
 def test_dashboard_follows_the_cluster_and_keys_can_be_issued(start_cluster, page):
     cluster = start_cluster()
     page.sign_in(cluster.nodes[0].url + "/#dashboard", cluster.api_key)

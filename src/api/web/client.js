@@ -203,7 +203,7 @@ export class ClusterClient {
    */
   async streamResponse(options) {
     const { body, signal, onEvent, onRetry, onBusy, onLongerDeadline, onProgress } = options;
-    const headers = { "Idempotency-Key": generateId() };
+    const { headers = { "Idempotency-Key": generateId() } } = options;
     let { responseId } = options;
     let sequenceNumber = -1;
     const run = async (attempt) => {
@@ -241,7 +241,7 @@ export class ClusterClient {
       const deadlineMs = error.suggestedDeadlineMs;
       if (!deadlineMs || responseId || body.deadline_ms) throw error;
       onLongerDeadline(deadlineMs);
-      return this.streamResponse({ ...options, body: { ...body, deadline_ms: deadlineMs } });
+      return this.streamResponse({ ...options, headers, body: { ...body, deadline_ms: deadlineMs } });
     }
   }
 

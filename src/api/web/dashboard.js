@@ -145,6 +145,9 @@ function createAttentionNotices(cluster) {
 
 const countQuestions = (totals) => totals.on_time_count + totals.late_count + totals.refused_count;
 
+// A retry is timed from the first attempt of its question.
+const getFirstTokenMs = (request) => request.first_token_ms && request.retry_delay_ms + request.first_token_ms;
+
 function renderRequestTable(elementId, headings, rows) {
   const emptyText = createElement("p", { className: "muted empty" }, "No requests yet.");
   getElement(elementId).replaceChildren(rows.length > 0 ? createTable(headings, rows) : emptyText);
@@ -165,7 +168,7 @@ function createTiles({ nodes, requests, totals }) {
   const offeredCount = countQuestions(totals);
   const firstTokenTimes = requests
     .filter((request) => request.kind === "new" && request.first_token_ms)
-    .map((request) => request.first_token_ms)
+    .map(getFirstTokenMs)
     .sort((left, right) => left - right);
   const tiles = {
     "On time": offeredCount ? formatPercent(totals.on_time_count / offeredCount) : "–",
@@ -209,12 +212,13 @@ function createNodeRow(cluster, node) {
 }
 
 function createRequestBadge(request) {
+  if (request.is_retried && !request.first_token_ms) return createBadge("info", "Retried");
   if (request.error) return createBadge("error", request.first_token_ms ? "Failed" : "Refused");
   const phase = request.first_token_ms ? "Answering" : "Reading";
   if (request.is_active) return createBadge("info", phase);
   if (request.kind !== "new") return createBadge("info", "Ended");
   if (!request.first_token_ms) return createBadge("info", "Abandoned");
-  const isOnTime = request.first_token_ms <= request.deadline_ms;
+  const isOnTime = getFirstTokenMs(request) <= request.first_deadline_ms;
   return isOnTime ? createBadge("success", "On time") : createBadge("warning", "Late");
 }
 
@@ -240,7 +244,7 @@ function renderRequests(requests) {
       formatCount(request.cached_token_count),
       createSliceBar(request),
       describeOwner(request),
-      formatDuration(request.first_token_ms),
+      formatDuration(getFirstTokenMs(request)),
       formatDuration(request.predicted_first_token_ms),
       createButton(isExpanded ? "Hide" : "Details", toggleDetails),
     ]);

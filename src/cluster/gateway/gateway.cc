@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "cluster/sampling_agreement.h"
 
 namespace seqsplit {
 
@@ -13,6 +14,8 @@ bool Gateway::RefuseIfUnavailable(CallId call_id, bool is_later_choice) {
     cause = "this node is draining; use another node";
   } else if (context_.is_model_replaced) {
     cause = "this node has not yet changed to the cluster's model; use another node";
+  } else if (AreSamplingDefaultsDisputed(context_.view)) {
+    cause = kDisputedDefaultsMessage;
   } else if (!records_.CanCommit()) {
     cause =
         "this node has not caught up, or fewer than two machines that store answers are "

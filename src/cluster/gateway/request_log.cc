@@ -10,6 +10,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int kMaxEndedRequestCount = 100;
+constexpr size_t kMaxRetryKeyCount = 4096;
 
 double ConvertToMilliseconds(int64_t microseconds) {
   return static_cast<double>(microseconds) / 1e3;
@@ -91,42 +92,75 @@ json FormatRequest(const NodeId& gateway, const wire::RequestSummary& summary) {
 
 }  // namespace
 
-void RequestLog::AddSummary(const NodeId& gateway, const wire::RequestSummary& summary) {
-  const auto found = std::ranges::find_if(requests_, [&](const auto& entry) {
-    return entry.first == gateway && entry.second.request_number() == summary.request_number();
+void RequestLog::AddSummary(const NodeId& gateway, const wire::RequestSummary& summary,
+                            Instant now) {
+  auto found = std::ranges::find_if(requests_, [&](const Request& request) {
+    return request.gateway == gateway &&
+           request.summary.request_number() == summary.request_number();
   });
-  const bool was_counted = found != requests_.end() && HasOutcome(found->second);
-  if (summary.kind() == wire::RequestSummary::KIND_NEW && HasOutcome(summary) && !was_counted) {
-    totals_.AddOutcome(summary);
-    totals_by_person_[summary.principal()].AddOutcome(summary);
+  if (found == requests_.end()) {
+    const Instant start_time = now - Duration(summary.age_us());
+    const std::shared_ptr<Question> question = FindOrAddQuestion(summary, start_time);
+    found = requests_.insert(
+        found, {.gateway = gateway,
+                .question = question,
+                .attempt_index = question->attempt_count++,
+                .retry_delay = std::max<Duration>(start_time - question->start_time, Duration(0))});
   }
-  if (found != requests_.end()) {
-    found->second = summary;
-  } else {
-    requests_.emplace_back(gateway, summary);
-  }
-  const auto has_ended = [](const auto& entry) { return !entry.second.is_active(); };
+  found->summary = summary;
+  if (summary.kind() == wire::RequestSummary::KIND_NEW && HasOutcome(summary)) CountOutcome(*found);
+  const auto has_ended = [](const Request& request) { return !request.summary.is_active(); };
   while (std::ranges::count_if(requests_, has_ended) > kMaxEndedRequestCount) {
     requests_.erase(std::ranges::find_if(requests_, has_ended));
   }
 }
 
+std::shared_ptr<RequestLog::Question> RequestLog::FindOrAddQuestion(
+    const wire::RequestSummary& summary, Instant start_time) {
+  auto question = std::make_shared<Question>(Question{start_time, Duration(summary.deadline_us())});
+  if (summary.retry_key().empty()) return question;
+  const auto [entry, is_new] = questions_by_retry_key_.try_emplace(summary.retry_key(), question);
+  if (is_new) retry_keys_.push_back(summary.retry_key());
+  if (retry_keys_.size() > kMaxRetryKeyCount) {
+    questions_by_retry_key_.erase(retry_keys_.front());
+    retry_keys_.pop_front();
+  }
+  return entry->second;
+}
+
+void RequestLog::CountOutcome(const Request& request) {
+  Question& question = *request.question;
+  if (question.outcome == Outcome::kOnTime || question.outcome == Outcome::kLate) return;
+  const wire::RequestSummary& summary = request.summary;
+  const bool is_late = request.retry_delay + Duration(summary.first_token_us()) > question.deadline;
+  const Outcome outcome = summary.first_token_us() == 0 ? Outcome::kRefused
+                          : is_late                     ? Outcome::kLate
+                                                        : Outcome::kOnTime;
+  for (Totals* totals : {&totals_, &totals_by_person_[summary.principal()]})
+    totals->AddOutcome(outcome, question.outcome, summary.prompt_token_count());
+  question.outcome = outcome;
+}
+
 void RequestLog::EndOrphanedRequests(const ClusterView& view) {
-  for (auto& [gateway, summary] : requests_) {
-    if (summary.is_active() && !view.IsReachable(gateway)) summary.set_is_active(false);
+  for (Request& request : requests_) {
+    if (request.summary.is_active() && !view.IsReachable(request.gateway))
+      request.summary.set_is_active(false);
   }
 }
 
 bool RequestLog::IsActive(const std::string& response_id) const {
-  return std::ranges::any_of(requests_, [&](const auto& entry) {
-    return entry.second.is_active() && entry.second.response_id() == response_id;
+  return std::ranges::any_of(requests_, [&](const Request& request) {
+    return request.summary.is_active() && request.summary.response_id() == response_id;
   });
 }
 
 json RequestLog::FormatRequests() const {
   json list = json::array();
-  for (const auto& [gateway, summary] : requests_ | std::views::reverse) {
-    list.push_back(FormatRequest(gateway, summary));
+  for (const Request& request : requests_ | std::views::reverse) {
+    json& item = list.emplace_back(FormatRequest(request.gateway, request.summary));
+    item["retry_delay_ms"] = ConvertToMilliseconds(request.retry_delay.count());
+    item["first_deadline_ms"] = ConvertToMilliseconds(request.question->deadline.count());
+    item["is_retried"] = request.attempt_index + 1 < request.question->attempt_count;
   }
   return list;
 }
@@ -139,13 +173,14 @@ json RequestLog::FormatTotalsByPerson() const {
   return people;
 }
 
-void RequestLog::Totals::AddOutcome(const wire::RequestSummary& summary) {
-  if (summary.first_token_us() == 0) {
+void RequestLog::Totals::AddOutcome(Outcome outcome, Outcome previous, int token_count) {
+  if (previous == Outcome::kRefused) --refused_count;
+  if (outcome == Outcome::kRefused) {
     ++refused_count;
     return;
   }
-  ++(summary.first_token_us() <= summary.deadline_us() ? on_time_count : late_count);
-  prompt_token_count += summary.prompt_token_count();
+  ++(outcome == Outcome::kOnTime ? on_time_count : late_count);
+  prompt_token_count += token_count;
 }
 
 json RequestLog::Totals::FormatJson() const {

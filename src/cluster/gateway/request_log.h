@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
-#include <utility>
 
 #include "cluster/session.pb.h"
 #include "cluster/view.h"
@@ -13,10 +13,11 @@
 namespace seqsplit {
 
 // The latest requests of every gateway, and totals since this node started. It has no document
-// text.
+// text. The attempts with one idempotency key are one question, with the start time and the
+// deadline of the first.
 class RequestLog {
  public:
-  void AddSummary(const NodeId& gateway, const wire::RequestSummary& summary);
+  void AddSummary(const NodeId& gateway, const wire::RequestSummary& summary, Instant now);
 
   // Marks the requests of unreachable gateways as ended.
   void EndOrphanedRequests(const ClusterView& view);
@@ -31,8 +32,26 @@ class RequestLog {
   nlohmann::json FormatTotalsByPerson() const;
 
  private:
+  enum class Outcome : uint8_t { kNone, kRefused, kOnTime, kLate };
+
+  struct Question {
+    Instant start_time;
+    Duration deadline{0};
+    Outcome outcome = Outcome::kNone;
+    int attempt_count = 0;
+  };
+
+  struct Request {
+    NodeId gateway;
+    wire::RequestSummary summary;
+    std::shared_ptr<Question> question;
+    int attempt_index = 0;
+    Duration retry_delay{0};  // Since the start of the first attempt.
+  };
+
   struct Totals {
-    void AddOutcome(const wire::RequestSummary& summary);
+    // Replaces a question's `previous` outcome, which is kNone or kRefused.
+    void AddOutcome(Outcome outcome, Outcome previous, int token_count);
     nlohmann::json FormatJson() const;
 
     int64_t on_time_count = 0;
@@ -41,7 +60,13 @@ class RequestLog {
     int64_t prompt_token_count = 0;  // Of the requests that were answered.
   };
 
-  std::deque<std::pair<NodeId, wire::RequestSummary>> requests_;
+  std::shared_ptr<Question> FindOrAddQuestion(const wire::RequestSummary& summary,
+                                              Instant start_time);
+  void CountOutcome(const Request& request);
+
+  std::deque<Request> requests_;
+  std::map<std::string, std::shared_ptr<Question>> questions_by_retry_key_;
+  std::deque<std::string> retry_keys_;  // Of that map, oldest first.
   Totals totals_;
   std::map<std::string, Totals> totals_by_person_;
 };

@@ -16,7 +16,8 @@ void CopyWithoutInputs(const wire::PlacedTask& task, wire::PlacedTask& copy) {
 
 }  // namespace
 
-RequestStatus::RequestStatus(SessionContext& context, uint64_t request_number) : context_(context) {
+RequestStatus::RequestStatus(SessionContext& context, uint64_t request_number)
+    : context_(context), start_time_(context.GetTime()) {
   summary_.set_request_number(request_number);
   summary_.set_kind(wire::RequestSummary::KIND_RESUME);
   summary_.set_created_unix_ms(context.core.unix_ms);
@@ -31,6 +32,7 @@ void RequestStatus::RecordRequest(const PlanNegotiation& negotiation) {
   summary_.set_prompt_token_count(request.prompt_token_count());
   summary_.set_deadline_us(negotiation.GetDeadline().count());
   summary_.set_principal(negotiation.GetPrincipal());
+  summary_.set_retry_key(request.retry_key());
 }
 
 void RequestStatus::RecordPlan(const GatewayJob& job, const PlanNegotiation& negotiation) {
@@ -110,6 +112,7 @@ void RequestStatus::PublishSummary() {
   published_summary_ = std::move(serialized);
   wire::SessionMessage message;
   *message.mutable_request_summary() = summary_;
+  message.mutable_request_summary()->set_age_us((now - start_time_).count());
   context_.BroadcastMessage(message);
 }
 

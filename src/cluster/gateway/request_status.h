@@ -28,6 +28,7 @@ class RequestStatus {
   void PublishSummary();
 
   SessionContext& context_;
+  Instant start_time_;
   wire::RequestSummary summary_;
   std::string published_summary_;
   Instant next_publication_time_ = Instant::min();

@@ -319,8 +319,11 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [An amendment's current term was found in its contract](current-term-found-in-contract.md)
 - [The citation check cut a partly redlined amount](redlined-amount-was-cut.md)
 - [A Word comment confirmed a citation](comment-confirmed-a-citation.md)
+- [Another party's contract confirmed a quotation](citations-state-their-location.md)
+- [The model invented page numbers](invented-page-numbers.md)
 - [A file's own `Document:` line starts another document](document-line-inside-a-file.md)
 - [`extract` dropped a half's value without a warning](extraction-in-halves.md)
+- [`extract` wrote "null", and gave an invented value a page](extract-null-and-invented-pages.md)
 - [A call is written as text with `tool_choice: "none"`](call-written-as-text.md)
 - [The dashboard counted a retry as a second question](retry-counted-as-a-question.md)
 - [An integer property turned $975.50 into 97550](digits-joined-across-a-separator.md)

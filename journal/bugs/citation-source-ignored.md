@@ -13,4 +13,4 @@ Restricting by any word of a file name in the sentence was rejected: with rent-r
 **Cost.** An answer that calls a lease with its amendment "the lease" gets a miss for the amendment's amounts. The rules are for English. A lease is looked up in its whole file, with the amendments that the file holds,
 and an amendment that is sent alone can confirm words and amounts of its lease, which it often recites.
 
-**Tests.** `DocumentNamesTest`, and `tests/answers/test_citation_documents.py`.
+**Superseded.** The check [no longer reads the answer's wording](citations-state-their-location.md).

@@ -9,3 +9,5 @@
 **Cost.** A copy of each document during the check. An answer that lists deletions under a heading, without such a word in each sentence, gets misses.
 
 **Test.** `TrackedChangesTest.CitationIsFoundOnlyInTheCurrentText`.
+
+**Superseded.** The check [no longer reads the answer's wording](citations-state-their-location.md).

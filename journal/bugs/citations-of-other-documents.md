@@ -13,3 +13,5 @@ A hyphen joins words across a line end.
 Names elsewhere in the answer were [fixed later](citation-source-ignored.md).
 
 **Tests.** `SectionOfAnotherDocumentIsNotFoundInAnAmendment`, `SectionOfAStatuteIsNotFoundAmongAContractsOwn` and `LineEndDoesNotSplitATermOrANumber` of `CitationCheckTest`.
+
+**Superseded.** The check [no longer reads the answer's wording](citations-state-their-location.md).

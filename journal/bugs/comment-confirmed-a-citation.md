@@ -8,4 +8,6 @@
 
 **Cost.** The true "Ana asks for $9,000" has no match without such a word.
 
-**Tests.** `test_comments_and_quote_markers_are_not_document_text`; an expected failure in `tests/known_bugs/test_known_answers.py`.
+**Tests.** `test_comments_and_quote_markers_are_not_document_text`.
+
+**Superseded.** The check [no longer reads the answer's wording](citations-state-their-location.md).

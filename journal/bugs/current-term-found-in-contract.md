@@ -8,8 +8,6 @@
 
 **Cost.** A replaced term after "from" and an unlisted verb, without "to", has no match.
 
-**Tests.** `DocumentNamesTest.CurrentTermOfAnAmendmentIsNotFoundInTheContract`, `TrackedChangesTest`.
-
 ## A changed term that was called unchanged
 
 In release 0.2.3, the lease still confirmed "The amendment keeps the rent at $4,000", also without an attached amendment. So it did for "The lease and the amendment both set $4,000" and "The amendment modifies the lease by setting a rent of $4,000".
@@ -20,4 +18,4 @@ In release 0.2.3, the lease still confirmed "The amendment keeps the rent at $4,
 
 **Cost.** The true "The amendment keeps the deposit at $8,000" has no match, unless the amendment repeats the amount. Accepting it when the amendment lacks the word "deposit" was rejected: "Section 3 is replaced: Tenant shall pay $9,000" lacks it too.
 
-**Tests.** `DocumentNamesTest.AmountThatIsAttributedToADocumentIsFoundOnlyThere`, `test_changed_amount_that_is_called_unchanged_has_no_match`.
+**Superseded.** The check [no longer reads the answer's wording](citations-state-their-location.md).

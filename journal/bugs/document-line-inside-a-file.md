@@ -6,6 +6,6 @@
 
 **Fix.** The web page and `ask` now send each file as a text part with `is_file`. The message's text is the same, and stored conversations keep their boundaries.
 
-**Open.** In a program's plain text, the two lines have the same bytes. Requiring a file extension would join the documents of programs that follow the manual. A message that the template or the tokenizer rewrites is also split as plain text, because its parts' offsets no longer apply.
+**Limit.** In a program's plain text, the two lines have the same bytes. Requiring a file extension would join the documents of programs that follow the manual. A message that the template or the tokenizer rewrites is also split as plain text, because its parts' offsets no longer apply.
 
-**Tests.** `test_document_line_inside_a_file_starts_no_document`, its `_in_ask` variant, and `test_ask_has_the_prompt_of_plain_text`; an expected failure in `tests/known_bugs/test_known_answers.py`.
+**Tests.** `test_document_line_inside_a_file_starts_no_document`, its `_in_ask` variant, and `test_ask_has_the_prompt_of_plain_text`.

@@ -8,7 +8,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
-| True amounts beside "both" or "without changing"; comments | Found by the tester of the clients' fixes. The misses came with the fixes of false matches, which are the worse error. The index of former text still has comments. Not attempted. A quotation with its comment has no test |
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
 | White text in an `.mht` file | Came with the fix that applies its style sheets. Chromium saves a variable's background as empty declarations, which count as none. Not attempted |
 | An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
@@ -25,9 +24,7 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
-| A true citation after another document's name | Telling "and a fee of $75" from "and supplies cost $340" needs a parser, as does knowing which terms an amendment leaves, and a false match is the worse error ([replaced-term-reported-missing.md](replaced-term-reported-missing.md)) |
-| An amount that a tracked change covers in part; a superscript; a comment that is not called one | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
-| A file's own `Document:` line | In plain text it has the bytes of a label ([document-line-inside-a-file.md](document-line-inside-a-file.md)) |
+| An amount that a tracked change covers in part; a superscript | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
 | Whole-document requests | A margin, evidence in the document and a rule for questions that ask for every answer leave 17% of new questions, of formerly 49% ([selection-needs-evidence.md](selection-needs-evidence.md)). The rest have the form and the words of a question about a clause. Only reading every prompt whole removes them, which is the default without a selection floor |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |

@@ -8,4 +8,4 @@
 
 **Cost.** "The amendment keeps the rent at $4,000" was confirmed by the lease, so [the rule for unchanged terms now covers only sections](current-term-found-in-contract.md). The rule is a list of words, so other wordings still have no match. Nor has the second amount of "The lease costs $4,000 and supplies cost $340", or "Section 1 of the Rental Agreement" in a file titled "Office Lease".
 
-**Tests.** `DocumentNamesTest.TermThatAnAmendmentReplacesIsFoundInTheContract`, `TrackedChangesTest`.
+**Superseded.** The check [no longer reads the answer's wording](citations-state-their-location.md).

@@ -238,56 +238,6 @@ TEST(CitationCheckTest, OtherMagnitudeOrPartOfATermIsNotFound) {
   }
 }
 
-TEST(CitationCheckTest, NameThatDocumentsShareDoesNotMatchTheOtherDocument) {
-  // The arguments are two file names, and how an answer names each of the files.
-  for (const auto& [first_file, second_file, first_name, second_name] :
-       std::vector<std::array<std::string, 4>>{
-           {"lease.pdf", "lease-amendment.pdf", "the Lease", "the lease amendment"},
-           {"office_lease.pdf", "lease_amendment.pdf", "the Lease. The Amendment", "the Amendment"},
-           {"scan.pdf", "lease-amendment.pdf", "the original lease", "lease-amendment.pdf"},
-           {"scan.pdf", "addendum.pdf", "the Lease", "the Addendum"},
-           {"msa.pdf", "nda.pdf", "the MSA", "the NDA"},
-           {"a/lease.txt", "b/lease.txt", "a/lease.txt", "b/lease.txt"},
-           {"lease-2024.pdf", "lease-2025.pdf", "the 2024 lease", "the 2025 Lease"},
-           {"amendment-1.pdf", "amendment-2.pdf", "Amendment No. 1", "Amendment 2"}}) {
-    const std::string first = "Document: " + first_file + "\n\n1. Rent. Due.\n\n2. Term. A year.";
-    const std::string second = "Document: " + second_file + "\n\n2. Cars. Two.\n\n3. Pets. None.";
-    const std::array<std::string_view, 2> documents = {first, second};
-    const auto find_match = [&](const std::string& answer) {
-      return CheckCitations(answer, documents).at(0).match;
-    };
-    SCOPED_TRACE(second_file);
-    EXPECT_THAT(find_match("Section 3 of " + first_name), IsEmpty());
-    EXPECT_THAT(find_match("Sections 3 and 2 of " + first_name), IsEmpty());
-    EXPECT_THAT(find_match("Section 1 of " + second_name), IsEmpty());
-    EXPECT_THAT(find_match("Section 2 of " + first_name), testing::HasSubstr("Term"));
-    EXPECT_THAT(find_match("Section 2 of " + second_name), testing::HasSubstr("Cars"));
-  }
-}
-
-TEST(CitationCheckTest, SectionOfAnotherDocumentIsNotFoundInAnAmendment) {
-  constexpr std::array<std::string_view, 3> kNamed = {
-      "Document: a.txt\n\nFIRST AMENDMENT\n\n2. Cars. Section 7 of the Lease ends.\n\n3. Pets. No.",
-      "Document: lease.txt\n\n1. Rent. Due.\n\n2. Term. A year.",
-      "Document: amendment-2.txt\n\n1. Keys. Two.\n\n2. Bikes. One."};
-  const auto is_found = [&](std::string_view answer, size_t document_count) {
-    return !CheckCitations(answer, std::span(kNamed).first(document_count)).at(0).match.empty();
-  };
-  for (const char* answer :
-       {"Under the Lease, Section 3", "the Lease's Section 3", "(Lease Section 3)",
-        "Section 3 (Pets) of the Lease", "Section 3 of the Second Amendment"}) {
-    EXPECT_FALSE(is_found(answer, 2) || is_found(answer, 3)) << answer;
-  }
-  for (const char* answer : {"Section 3 of the First Amendment", "First Amendment, Section 3",
-                             "However, Section 3", "the Amendment to the Lease, Section 3",
-                             "Unlike the Lease, Section 3 of Amendment No. 1"}) {
-    EXPECT_TRUE(is_found(answer, 2) && is_found(answer, 3)) << answer;
-  }
-  EXPECT_FALSE(is_found("Section 3 of the Lease.", 1));
-  EXPECT_TRUE(is_found("Section 7 of the Lease.", 1));
-  EXPECT_TRUE(is_found("Section 3 of the Lease Amendment.", 1));
-}
-
 TEST(CitationCheckTest, SectionOfAStatuteIsNotFoundAmongAContractsOwn) {
   for (const std::string answer :
        {"Section 3 of the Americans with Disabilities Act", "Section 3 of the Sarbanes-Oxley Act",
@@ -315,21 +265,6 @@ TEST(CitationCheckTest, SectionIsItsHeadingBeforeItsLineInTheContents) {
   const std::string_view document =
       "CONTENTS\n\n2. Term\t2\n3. Rent\t3\n\f2. TERM\n\nA year.\n\n3. RENT\n\nIt is due.";
   EXPECT_THAT(CheckCitations("Section 3", {&document, 1})[0].match, testing::HasSubstr("3. RENT"));
-}
-
-TEST(CitationCheckTest, MatchIsInTheDocumentThatTheAnswerNames) {
-  constexpr std::array<std::string_view, 2> kNamed = {
-      "Document: lease.txt\n\n2. Rent. It is $5.\n\n3. Term. A year.",
-      "Document: amendment.txt\n\n2. Parking. It is $5."};
-  const auto check_citation = [&](std::string_view answer) {
-    return CheckCitations(answer, kNamed).at(0);
-  };
-  EXPECT_THAT(check_citation("Section 2 of the amendment").match, testing::HasSubstr("Parking"));
-  EXPECT_THAT(check_citation("The amendment has it in Section 2.").match,
-              testing::HasSubstr("Parking"));
-  EXPECT_THAT(check_citation("Section 3 of the Amendment").match, IsEmpty());
-  EXPECT_TRUE(check_citation("It is $5.").is_ambiguous);
-  EXPECT_FALSE(check_citation("See Section 3.").is_ambiguous);
 }
 
 TEST(CitationCheckTest, VeryLongDottedNumberIsNoSection) {

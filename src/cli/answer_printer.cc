@@ -1,12 +1,14 @@
 #include "cli/answer_printer.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim_all.hpp>
 #include <cmath>
 #include <cstdio>
 #include <utility>
+#include <vector>
 
 #include "documents/document.h"
 
@@ -45,6 +47,45 @@ std::string FormatPassage(const json& passage, std::span<const PromptDocument> d
                                 match_offset == std::string::npos ? offset : match_offset);
   return fmt::format("{}, page {}: {}", name, 1 + std::ranges::count(prefix, kPageBreak),
                      FormatTextOnOneLine(passage));
+}
+
+// Returns text such as "lease.pdf, page 2; a comment in draft.docx".
+std::string FormatLocations(const json& locations) {
+  std::vector<std::string> labels;
+  for (const json& location : locations) {
+    const std::string origin = location.at("origin");
+    std::string label = RemoveControlCharacters(location.value("file", "the document"));
+    if (location.contains("page")) label += ", page " + location["page"].dump();
+    if (origin == "comment") label.insert(0, "a comment in ");
+    if (origin == "deletion") label.insert(0, "deleted text in ");
+    if (origin == "question") label = "your question";
+    if (std::ranges::count(labels, label) == 0) labels.push_back(std::move(label));
+  }
+  return fmt::to_string(fmt::join(labels, "; "));
+}
+
+// With `is_quiet`, prints only the citations that no document's current text confirms.
+void PrintCitations(const json& citations, bool is_quiet) {
+  std::string confirmations;
+  std::string warnings;
+  for (const json& citation : citations) {
+    const std::string type = citation.at("type");
+    const std::string text = FormatTextOnOneLine(citation);
+    const std::string locations = FormatLocations(citation.value("locations", json::array()));
+    const json& match = citation.at("match");
+    if (!match.is_null() && match.value("origin", "") != "question") {
+      confirmations += fmt::format("- {} [{}]\n", text, locations);
+      continue;
+    }
+    const bool is_page = type == "page";
+    warnings += fmt::format("seqsplit: this {} is not {}: {}", type,
+                            is_page ? "confirmed" : "in the document", text);
+    if (!locations.empty())
+      warnings += fmt::format(" [{} in {}]", is_page ? "the passage is" : "only", locations);
+    warnings += '\n';
+  }
+  if (!is_quiet && !confirmations.empty()) fmt::print(stderr, "\nCitations:\n{}", confirmations);
+  fmt::print(stderr, "{}", warnings);
 }
 
 }  // namespace
@@ -126,11 +167,7 @@ void AnswerPrinter::PrintSources(const json& sources,
   };
   if (options_.prints_read_passages) print_passages("The model read", "read_passages");
   if (!options_.is_quiet) print_passages("Sources", "data");
-  for (const json& citation : sources.value("citations", json::array())) {
-    if (!citation.at("match").is_null()) continue;
-    fmt::print(stderr, "seqsplit: this {} is not in the document: {}\n", citation.value("type", ""),
-               FormatTextOnOneLine(citation));
-  }
+  PrintCitations(sources.value("citations", json::array()), options_.is_quiet);
 }
 
 }  // namespace seqsplit

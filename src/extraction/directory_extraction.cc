@@ -10,7 +10,6 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "calibration/work_log.h"
-#include "extraction/list_merge.h"
 #include "model/progress_bar.h"
 
 namespace seqsplit {
@@ -20,7 +19,8 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
-constexpr char kResultKeySuffix[] = "-2";
+// Changes when the same answers give other results, so that those files are read again.
+constexpr char kResultKeySuffix[] = "-3";
 constexpr std::chrono::seconds kOutputInterval(5);
 constexpr std::string_view kProgressSuffix = ".progress";
 
@@ -123,11 +123,8 @@ class DirectoryRun {
                          .Finish());
   }
 
-  // Releases before 0.2.4 stored results without kResultKeySuffix, and with only one part's lists.
   const json* FindStoredResult(const std::string& key) const {
-    if (const json* result = log_.FindResult(key + kResultKeySuffix)) return result;
-    const json* result = log_.FindResult(key);
-    return result == nullptr || ContainsList(result->at("fields")) ? nullptr : result;
+    return log_.FindResult(key + kResultKeySuffix);
   }
 
   static void SetResult(ResultRow& row, const json& result) {

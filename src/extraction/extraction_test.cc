@@ -46,7 +46,7 @@ TEST(FieldExtractionTest, GivesAPageOnlyForTextThatTheDocumentHas) {
           MakeSchema({"rent", "law", "landlord", "term", "deposit"}), document,
           [](const json&) {
             return R"({"rent": {"verbatim_quote": "the rent is EUR 900 a month", "value": "900"},
-            "law": {"verbatim_quote": "This lease and all disputes about it are governed by the la", "value": "AT"},
+            "law": {"verbatim_quote": "This lease and all disputes about it are governed by the la", "value": "Austria"},
             "landlord": {"verbatim_quote": "invented", "value": "Acme GmbH"},
             "term": {"verbatim_quote": "The term is ten years", "value": "10 years"},
             "deposit": {"verbatim_quote": "The rent", "value": null}})";
@@ -58,6 +58,52 @@ TEST(FieldExtractionTest, GivesAPageOnlyForTextThatTheDocumentHas) {
   EXPECT_EQ(fields["landlord"]["page"], 1);
   EXPECT_EQ(fields["term"], json({{"value", "10 years"}, {"page", nullptr}, {"quote", nullptr}}));
   EXPECT_EQ(fields["deposit"]["page"], nullptr);
+}
+
+json ExtractField(std::string_view document, const json& value, std::string_view quote,
+                  const json& value_schema = json::object()) {
+  const FieldSchema schema =
+      FieldSchema::ParseJsonSchema(json{{"properties", {{"x", value_schema}}}}.dump()).value();
+  const json answer = {{"x", {{"value", value}, {"verbatim_quote", quote}}}};
+  return ExtractFields(schema, document, [&](const json&) { return answer.dump(); }).value()["x"];
+}
+
+TEST(FieldExtractionTest, StatementOfAbsenceIsNull) {
+  constexpr char kDocument[] = "A late notice is null and void. Deposit: None.";
+  for (const char* text : {"null", "NULL", "None", "N/A", "-", "unknown", "Not specified.",
+                           "not explicitly stated in the provided text", "No cap is mentioned",
+                           "The document does not specify a liability cap."}) {
+    EXPECT_EQ(ExtractField(kDocument, text, "A late notice is null and void"),
+              json({{"value", nullptr}, {"page", nullptr}, {"quote", nullptr}}))
+        << text;
+  }
+  EXPECT_EQ(ExtractField(kDocument, json::array({"Acme", "null"}), "")["value"],
+            json::array({"Acme"}));
+  EXPECT_EQ(ExtractField(kDocument, "None", "Deposit: None")["value"], "None");
+  EXPECT_EQ(ExtractField(kDocument, "unknown", "", {{"enum", json::array({"unknown"})}})["value"],
+            "unknown");
+  for (const char* text : {"No", "Not permitted", "Null Island Ltd.", "東京", "No pets"})
+    EXPECT_EQ(ExtractField(kDocument, text, "")["value"], text);
+}
+
+TEST(FieldExtractionTest, GivesAPageOnlyWhereTheValueIs) {
+  constexpr char kQuote[] = "If the Customer ends this agreement early";
+  const std::string document = std::string("Cover\f") + kQuote +
+                               ",\f Acme in New York gets $7,500.50 within forty-five days of "
+                               "March 1st, 2027, up to $2 million.";
+  for (const json& value : json::parse(R"(["$7,500.50", 7500.5, 2000000, "USD 2,000,000", "45 days",
+                                          "2027-03-01", "3/1/2027", ["Acme", "New York"]])")) {
+    EXPECT_EQ(ExtractField(document, value, kQuote)["page"], 3) << value;
+  }
+  for (const json& value :
+       json::parse(R"(["$30,000", 750050, "€7,500.50", "$2", "40 days", "45 years",
+      "2027-04-01", "New Jersey", "Delaware", ["Acme", "Bolt"],
+      "If the Customer ends this agreement early, it pays a fee of $30,000"])")) {
+    EXPECT_EQ(ExtractField(document, value, kQuote)["page"], nullptr) << value;
+  }
+  EXPECT_EQ(ExtractField(document, true, kQuote)["page"], 2);
+  for (const char* markup : {"[deleted: The fee is $9.]", "[comment by Ana: The fee is $9.]"})
+    EXPECT_EQ(ExtractField(markup, "$9", "The fee is $9")["page"], nullptr) << markup;
 }
 
 TEST(FieldExtractionTest, OneWordValueHasOnlyThePageOfItsQuote) {

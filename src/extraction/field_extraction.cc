@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "citations/citation_check.h"
 #include "documents/document.h"
 #include "extraction/list_merge.h"
+#include "extraction/value_source.h"
+#include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -14,8 +15,6 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMinPartByteCount = 256;
-// Text identifies a passage only if it has about four words.
-constexpr size_t kMinDistinctByteCount = 24;
 
 // Returns an offset near the middle of `text`: after a line if possible, or else after a word.
 size_t FindSplitOffset(std::string_view text) {
@@ -27,21 +26,17 @@ size_t FindSplitOffset(std::string_view text) {
   return first_half.size() - MeasurePartialCharacter(first_half);
 }
 
-// A long value goes first, because a small model's quote can be about something else. Halves are
-// tried because a text can end inside a word, or differ from the document in one word.
-std::string_view FindSource(std::string_view part, std::string_view quote, const json& value) {
-  std::string_view value_text;
-  if (value.is_string()) value_text = value.get_ref<const std::string&>();
-  std::vector<std::string_view> candidates;
-  for (const std::string_view text : {value_text, quote}) {
-    if (text.size() >= kMinDistinctByteCount) candidates.push_back(text);
-    if (const size_t offset = FindSplitOffset(text); offset >= kMinDistinctByteCount)
-      candidates.insert(candidates.end(), {text.substr(0, offset), text.substr(offset)});
-  }
-  // One word, such as "5%", can occur anywhere.
-  if (value_text.contains(' ')) candidates.push_back(value_text);
-  candidates.push_back(quote);
-  return FindFirstQuotation(part, candidates);
+// Returns whether `text` is a model's way of saying that a document lacks a value.
+bool StatesAbsence(std::string_view text) {
+  static const TextPattern kAbsence(
+      R"((?i)^[\s[:punct:]]*(?:null|nil|none|n/?a|unknown|undefined|unspecified|no information)"
+      R"(|(?:(?:[a-z ]{1,40} (?:is|are) )?not|none|no [a-z ]{1,40}?) (?:\w+ly )?)"
+      R"((?:stated|specified|mentioned|provided|given|found|listed|defined|indicated))"
+      R"(|not (?:available|applicable|present))"
+      R"(|th(?:e|is) [a-z ]{1,30} does not (?:\w+ly )?(?:state|specify|mention)\b[^\d,;]*)?)"
+      R"((?: (?:with)?in th(?:e|is) (?:\w+ )?(?:document|text|contract|agreement|lease))?)"
+      R"([\s[:punct:]]*\z)");
+  return kAbsence.OccursIn(text);
 }
 
 bool IsEmpty(const json& value) { return value.empty() || value == ""; }
@@ -105,17 +100,47 @@ class DocumentReader {
                      "the model twice ended its answer before the last field");
   }
 
+  // Replaces each statement of absence in `value` with null, and removes it from a list. It stays
+  // if the schema of the field `name` lists it, or if `quote` shows that the document says so.
+  void ClearAbsentValues(json& value, const std::string& name, std::string_view quote,
+                         const ValueSourceFinder& finder) const {
+    if (value.is_structured()) {
+      for (auto member = value.begin(); member != value.end();) {
+        const bool is_listed_text = value.is_array() && member->is_string();
+        ClearAbsentValues(*member, name, quote, finder);
+        const bool is_removed =
+            is_listed_text && member->is_null() && !HasSchemaString(name, "prefixItems");
+        member = is_removed ? value.erase(member) : std::next(member);
+      }
+    } else if (value.is_string() && value != "" &&
+               StatesAbsence(value.get_ref<const std::string&>())) {
+      const std::string text = value;
+      const std::optional<ValueSource> source = finder.FindSource(value, quote);
+      const bool is_quoted =
+          source && source->quote.size() > text.size() && source->quote.contains(text);
+      if (text == "null" || (!is_quoted && !HasSchemaString(name, text))) value = nullptr;
+    }
+  }
+
+  bool HasSchemaString(const std::string& name, const std::string& text) const {
+    return (schema_.GetValueSchema(name).dump() + schema_.GetDefinitions().dump())
+        .contains(json(text).dump());
+  }
+
   Result<json> LocateValues(std::string_view part, const json& answer) const try {
+    const ValueSourceFinder finder(part);
     json fields;
     for (const std::string& name : schema_.GetNames()) {
-      const json& value = answer.at(name).at("value");
-      json& field = fields[name] = {{"value", value}, {"page", nullptr}, {"quote", nullptr}};
-      if (IsEmpty(value)) continue;
-      const std::string_view source = FindSource(
-          part, answer.at(name).at("verbatim_quote").get_ref<const std::string&>(), value);
-      if (source.empty()) continue;
-      field["page"] = 1 + std::count(text_.begin(), source.begin(), kPageBreak);
-      field["quote"] = source;
+      json& field = fields[name] = {
+          {"value", answer.at(name).at("value")}, {"page", nullptr}, {"quote", nullptr}};
+      if (IsEmpty(field["value"])) continue;
+      const std::string quote = answer.at(name).at("verbatim_quote");
+      ClearAbsentValues(field["value"], name, quote, finder);
+      if (IsEmpty(field["value"])) continue;
+      const std::optional<ValueSource> source = finder.FindSource(field["value"], quote);
+      if (!source) continue;
+      field["page"] = 1 + std::count(text_.begin(), source->value.begin(), kPageBreak);
+      field["quote"] = source->quote;
     }
     return fields;
   } catch (const json::exception&) {

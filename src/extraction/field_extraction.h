@@ -13,7 +13,8 @@ namespace seqsplit {
 using AnswerGenerator = std::function<Result<std::string>(const nlohmann::json& request)>;
 
 // Returns {NAME: {"value", "page", "quote"}, ...}. "quote" is the document's own text, and "page"
-// counts from 1. Both are null if the document has neither the model's quote nor the value. A
+// counts from 1. Both are null if ValueSourceFinder finds no source. A value such as "not
+// stated" becomes null. A
 // document that is too long is read in parts, and each field takes the first part's value that has
 // a page, or else the first value. A field whose parts gave different values also has
 // "is_partial": true.

@@ -1,40 +1,92 @@
-"""The citation check looks only in the document that the answer names."""
+"""A citation says where its text is, whichever document the answer names."""
 
 import json
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, read_prompt
+from local_cluster import LocalCluster, run_seqsplit, wait_until
+from mock_node import DONE, run_mock_nodes
 
 FILLER = "The parties agree to these terms. " * 70
 LEASE_WITH_LABEL = f"{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
 DEPOSIT_QUESTION = "How much is the deposit?"
 
 
-def find_citation_match(start_cluster, texts, answer):
-    """Returns the match of the only citation of `answer`. Each of `texts` is a user message."""
-    node = start_cluster(node_count=2, model="random:tiny,positions=16384").nodes[0]
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("citations") / "cluster"
+    with LocalCluster(directory, node_count=2, model="random:tiny,positions=16384") as cluster:
+        yield cluster.nodes[0]
+
+
+def request_sources(node, texts, answer, question="What do we pay?"):
+    """Returns the sources of `answer`. Each of `texts` is a user message."""
     schema = {"name": "answer", "schema": {"const": f" {answer} "}}
     body = {
-        "messages": [{"role": "user", "content": text} for text in [*texts, "What do we pay?"]],
+        "messages": [{"role": "user", "content": text} for text in [*texts, question]],
         "response_format": {"type": "json_schema", "json_schema": schema},
     }
-    record_id = node.request_json(CHAT_PATH, body)["id"]
-    [citation] = node.request_json(f"/v1/records/{record_id}/sources")["citations"]
-    return citation["match"]
+    path = f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}/sources"
+    wait_until(lambda: "encoder_failure" not in node.request_json(path))
+    return node.request_json(path)
 
 
-def test_amount_that_the_answer_ascribes_to_the_lease_is_not_found_in_its_amendment(start_cluster):
-    texts = [f"Document: lease.txt\n\n{FILLER}", f"Document: amendment.txt\n\nPets: $75. {FILLER}"]
-    assert find_citation_match(start_cluster, texts, "The lease sets a fee of $75 for pets") is None
+def find_citation(node, texts, answer, **options):
+    [citation] = request_sources(node, texts, answer, **options)["citations"]
+    return citation
 
 
-def test_changed_amount_that_is_called_unchanged_has_no_match(start_cluster):
+@pytest.mark.parametrize(
+    "answer, expected_file",
+    [
+        ("The lease sets a fee of $75 for pets", "amendment.txt"),
+        ("The lease is free and pets cost $75", "amendment.txt"),
+        ("The amendment keeps the rent at $4,000", "lease.txt"),
+        ("The lease sets a deposit of $8,000", "Schedule B"),
+    ],
+)
+def test_match_names_the_file_that_has_the_text(node, answer, expected_file):
     texts = [
-        f"Document: lease.txt\n\nThe rent is $4,000. {FILLER}",
-        f"Document: amendment.txt\n\nThe rent is $4,500. {FILLER}",
+        f"Document: lease.txt\n\nThe rent is $4,000. {LEASE_WITH_LABEL}",
+        f"Document: amendment.txt\n\nPets: $75. {FILLER}",
     ]
-    answer = "The amendment keeps the rent at $4,000"
-    assert find_citation_match(start_cluster, texts, answer) is None
+    citation = find_citation(node, texts, answer)
+    assert citation["locations"] == [citation["match"]]
+    assert citation["match"]["file"] == expected_file
+
+
+@pytest.mark.parametrize("stated_page", [2, 14])
+def test_wrong_page_gets_the_page_of_the_best_passage(node, stated_page):
+    text = f"Document: lease.pdf\n\n{FILLER}\n\n\fThe laws of Ohio govern this lease.\n\n\fSigned."
+    question = "On which page is the governing law clause?"
+    citation = find_citation(node, [text], f"It is on page {stated_page}", question=question)
+    assert (citation["type"], bool(citation["match"])) == ("page", stated_page == 2)
+    assert [(item["file"], item["page"]) for item in citation["locations"]] == [("lease.pdf", 2)]
+
+
+def test_ask_prints_where_each_citation_is(node, tmp_path):
+    text = f"{FILLER}\fThe rent is [deleted: $3,000] [inserted: $4,000]."
+    (tmp_path / "lease.txt").write_text(text)
+    answer = "It is $4,000 on page 7. It was $3,000, not $50 or $60"
+    sources = request_sources(node, [f"Document: lease.txt\n\n{text}"], answer, "Is it $50?")
+    choice = {"delta": {"content": answer}, "finish_reason": "stop"}
+    chunk = {"id": "resp_1", "choices": [choice], "seqsplit": {"index": 0}}
+    with run_mock_nodes() as start_mock_node:
+        mock_node = start_mock_node(
+            [200, f"data: {json.dumps(chunk)}\n\n".encode(), DONE],
+            [200, json.dumps({"citations": sources["citations"]}).encode()],
+        )
+        mock_node.files = {"/v1/models/default": b"{}", "/v1/cluster": b"{}"}
+        arguments = ["ask", "lease.txt", "Is it $50?", "--url", mock_node.url, "--api-key", "key"]
+        output = run_seqsplit(*arguments, cwd=tmp_path).stderr
+    assert output.splitlines()[-5:] == [
+        "- $4,000 [lease.txt, page 2]",
+        "seqsplit: this page is not confirmed: page 7 [the passage is in lease.txt, page 2]",
+        "seqsplit: this amount is not in the document: $3,000"
+        " [only in deleted text in lease.txt, page 2]",
+        "seqsplit: this amount is not in the document: $50 [only in your question]",
+        "seqsplit: this amount is not in the document: $60",
+    ]
 
 
 def ask_about_files(cluster, directory, texts_by_name, question):
@@ -78,23 +130,24 @@ def test_ask_has_the_prompt_of_plain_text(start_cluster, tmp_path, sentence_coun
 
 
 @pytest.mark.parametrize(
-    "answer, has_match",
+    "answer, expected_origins",
     [
-        ("The cap is $3", False),
-        ("The cap is $3 million", True),
-        ("The cap is $9,000", False),
-        ("A comment asks for $9,000", True),
-        ("It says 'cap is $3 million a year'", True),
-        ("It says 'we accept the offer'", True),
+        ("The cap is $3", []),
+        ("The cap is $3 million", ["document"]),
+        ("The cap is $9,000", ["comment"]),
+        ("Ana asks for $9,000", ["comment"]),
+        ("It says 'cap is $3 million a year'", ["document"]),
+        ("It says 'we accept the offer'", ["document"]),
     ],
 )
-def test_comments_and_quote_markers_are_not_document_text(start_cluster, answer, has_match):
+def test_comments_and_quote_markers_are_not_document_text(node, answer, expected_origins):
     text = f"{FILLER}\nThe cap is $3 [comment by Ana: Ask for $9,000 a day.] million a year.\n"
     text += f">> We accept\n>> the offer.\n{FILLER[:680]}"
-    assert (find_citation_match(start_cluster, [text], answer) is not None) == has_match
+    citation = find_citation(node, [text], answer)
+    assert [location["origin"] for location in citation["locations"]] == expected_origins
+    assert bool(citation["match"]) == (expected_origins == ["document"])
 
 
-def test_amount_with_a_tracked_change_of_its_number_is_found(start_cluster):
+def test_amount_with_a_tracked_change_of_its_number_is_found(node):
     text = f"{FILLER}The rent is £[deleted: 5,000] [inserted: 6,000]. {FILLER}"
-    match = find_citation_match(start_cluster, [text], "The rent is £6,000")
-    assert match is not None
+    assert find_citation(node, [text], "The rent is £6,000")["match"] is not None

@@ -3,7 +3,6 @@
 import random
 
 import torch
-from answers.test_citation_documents import FILLER, find_citation_match
 from answers.test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 from engine_probe.measure_kl import compute_divergence, compute_engine_logits
@@ -58,27 +57,3 @@ def test_unfinished_response_resumes_after_a_model_change(start_cluster):
         text = stream.read().decode()
     assert stream.status in (200, 409), text
     check_known_issue("cannot be continued" not in text, text[-300:])
-
-
-@mark_known_issue("a clause after 'and' has the source of the previous one")
-def test_amount_of_a_clause_with_its_own_subject_is_found_in_another_document(start_cluster):
-    texts = [f"Document: lease.txt\n\n{FILLER}", f"Document: order.txt\n\nPrice: $340. {FILLER}"]
-    match = find_citation_match(start_cluster, texts, "The lease is free and supplies cost $340")
-    check_known_issue(match is not None, "$340 has no match")
-
-
-@mark_known_issue("a contract cannot confirm that its amendment leaves an amount unchanged")
-def test_amount_that_an_amendment_leaves_unchanged_is_found(start_cluster):
-    texts = [
-        f"Document: lease.txt\n\nThe deposit is $8,000. {FILLER}",
-        f"Document: amendment.txt\n\nPets: $75. {FILLER}",
-    ]
-    match = find_citation_match(start_cluster, texts, "The amendment keeps the deposit at $8,000")
-    check_known_issue(match is not None, "$8,000 has no match")
-
-
-@mark_known_issue("plain text does not distinguish a file's own line from a document's label")
-def test_document_line_inside_a_file_does_not_end_it(start_cluster):
-    text = f"Document: lease.txt\n\n{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
-    match = find_citation_match(start_cluster, [text], "The lease sets a deposit of $8,000")
-    check_known_issue(match is not None, "$8,000 has no match")

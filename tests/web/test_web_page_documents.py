@@ -1,6 +1,7 @@
 """Documents, sources, Markdown and the history on the web page, in headless Chromium."""
 
 import json
+import re
 from email.message import EmailMessage
 
 from answers.test_citation_documents import DEPOSIT_QUESTION, LEASE_WITH_LABEL, find_deposit_match
@@ -67,24 +68,45 @@ def test_every_document_reaches_the_model_and_has_its_own_pages(cluster, page, s
         assert expected in export_path.read_text()
 
 
-def test_export_names_the_location_of_each_citation(page, staff_key, tmp_path):
-    script = """
-    const { Turn } = await import("/assets/turn.js");
-    const { TurnEvidence } = await import("/assets/turn_evidence.js");
-    const { exportConversation } = await import("/assets/export.js");
-    const turn = new Turn("Rent?", {});
-    turn.appendText("$900");
-    const citations = [{ type: "amount", text: "$900", answer_offset: 0, match: {} }];
-    const viewer = { locatePassage: () => ({ label: "lease.pdf, page 2" }) };
-    turn.showEvidence(new TurnEvidence({ citations, data: [] }, viewer));
-    exportConversation([turn], "");
+def test_page_and_export_show_where_each_citation_is(page, staff_key, tmp_path):
+    force_answer_script = """
+    const format = { type: "json_schema", name: "answer", schema: { const: arguments[0] } };
+    const originalFetch = window.fetch;
+    window.fetch = (url, options) => {
+      if (!url.endsWith("/v1/responses")) return originalFetch(url, options);
+      const body = JSON.stringify({ ...JSON.parse(options.body), text: { format } });
+      return originalFetch(url, { ...options, body });
+    };
     """
-    page.find("textarea")
+    labels_by_text = {
+        "The Harlow agreement says “liability is limited”": "hosting.pdf, page 2",
+        " on page 9": "the passage is in hosting.pdf, page 2",
+        ". The fee is $900": "harlow.txt; hosting.pdf, page 1, 2",
+        ", not $700": "only in deleted text in harlow.txt",
+        " or $800": "only in a comment in harlow.txt",
+        " or $50": "only in your question",
+    }
+    page.drop_file("harlow.txt", b"The fee is [deleted: $700] $900 [comment by Ana: Say $800.]")
+    page.drop_file("hosting.pdf", build_pdf(["Pay $900.", "Our liability is limited to $900."]))
+    page.browser.execute_script(force_answer_script, f" {''.join(labels_by_text)} ")
+    page.ask_question("Is the fee $50?", token_count=None)
+    page.find(".turn.checked")
+    expected = "".join(f"{text} [{label}]" for text, label in labels_by_text.items())
+    assert expected in page.find(".answer").text
+    assert page.get_texts(".answer .found") == ["liability is limited", "$900"]
+    assert page.get_texts(".evidence .notice") == [
+        "Page not confirmed: page 9",
+        "Not in the current text: $700; $800",
+    ]
+    page.find(".location a").click()
+    assert page.get_texts(".tab.current, .focused") == ["hosting.pdf", "liability is limited"]
+
     behavior = {"behavior": "allow", "downloadPath": str(tmp_path)}
     page.browser.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
-    page.browser.execute_script(script)
-    export_path = tmp_path / "Conversation answers.html"
-    wait_until(lambda: export_path.exists() and "[lease.pdf, page 2]" in export_path.read_text())
+    page.find(".export").click()
+    export_path = tmp_path / "harlow answers.html"
+    wait_until(export_path.exists)
+    wait_until(lambda: expected in re.sub("<[^>]*>", "", export_path.read_text()))
 
 
 def test_no_question_is_sent_while_a_refused_file_is_listed(cluster, page, staff_key):
@@ -191,7 +213,8 @@ def test_markdown_has_tables_but_no_markup_link_or_lost_text(page, staff_key):
 
 def test_missing_citation_thinking_and_a_loop_are_shown_apart(page, staff_key):
     quotation = "rent is **never** due"
-    citation = {"type": "quotation", "text": quotation, "answer_offset": 6, "match": None}
+    citation = {"type": "quotation", "text": quotation, "answer_offset": 6}
+    citation |= {"match": None, "locations": []}
     thinking = {"type": "reasoning", "content": [{"text": "Let me see."}]}
     response = {"output": [thinking], "seqsplit": {"finish_reason": "repetition"}}
     render_answer(page, f"§ “{quotation}” here", [citation], **response)
@@ -199,13 +222,6 @@ def test_missing_citation_thinking_and_a_loop_are_shown_apart(page, staff_key):
     assert page.get_texts(".thinking div, .answer") == ["Let me see.", "§ “rent is never due” here"]
     assert "Not found in the document" in page.find(".evidence").text
     assert "repeat itself" in page.find(".ending").text
-
-
-def test_citation_that_several_documents_have_is_marked_without_a_location(page, staff_key):
-    citation = {"type": "amount", "text": "$900", "answer_offset": 0, "match": {"text": "$900"}}
-    render_answer(page, "$900 a month", [citation])
-    assert page.get_texts(".answer .found") == ["$900"]
-    assert page.get_texts(".answer a") == []
 
 
 def test_document_line_inside_a_file_starts_no_document(cluster, page, staff_key):

@@ -16,18 +16,11 @@ namespace {
 using nlohmann::json;
 
 // Indexed by CitationKind.
-constexpr const char* kCitationTypeNames[] = {"quotation", "section", "amount"};
+constexpr const char* kCitationTypeNames[] = {"quotation", "section", "amount", "page"};
+// Indexed by TextOrigin.
+constexpr const char* kOriginNames[] = {"document", "comment", "deletion", "question"};
 constexpr int kDefaultSourceCount = 5;
 constexpr int kMaxSourceCount = 50;
-constexpr std::string_view kWhiteSpace = " \t\r\n\f";
-
-// Returns the common part of two views of one string, without surrounding white space.
-std::string_view IntersectViews(std::string_view left, std::string_view right) {
-  const char* begin = std::max(left.begin(), right.begin());
-  std::string_view common(begin, std::max(begin, std::min(left.end(), right.end())));
-  common.remove_prefix(std::min(common.find_first_not_of(kWhiteSpace), common.size()));
-  return common.substr(0, common.find_last_not_of(kWhiteSpace) + 1);
-}
 
 // The input items and documents of a prompt, as views of its text. A question, which may name a
 // section that does not exist, is no part of a document.
@@ -40,13 +33,14 @@ class PromptMessages {
       trimmed_line_counts_.push_back(
           location.is_rewritten ? 0 : std::ranges::count(location.literal, '\n'));
       if (message.role == "assistant") continue;
-      for (const MessageDocument& document : SplitPromptMessage(prompt, message).documents) {
-        documents_.push_back(document.text);
-      }
+      const MessageParts parts = SplitPromptMessage(prompt, message);
+      for (const MessageDocument& document : parts.documents) documents_.push_back(document.text);
+      if (message.role == "user") std::ranges::copy(parts.requests, std::back_inserter(questions_));
     }
   }
 
   std::span<const std::string_view> GetDocuments() const { return documents_; }
+  std::span<const std::string_view> GetQuestions() const { return questions_; }
 
   // `passage` is a view of the prompt's text. Returns an empty object if no message has it.
   json LocatePassage(std::string_view passage) const {
@@ -66,20 +60,35 @@ class PromptMessages {
   std::vector<ptrdiff_t>
       trimmed_line_counts_;  // Of each message, before what the template printed.
   std::vector<std::string_view> documents_;
+  std::vector<std::string_view> questions_;
 };
 
-json FormatCitations(std::string_view answer_text, const PromptMessages& messages) {
+json FormatLocation(const TextLocation& location, const PromptMessages& messages) {
+  json object = messages.LocatePassage(location.text);
+  object["origin"] = kOriginNames[static_cast<size_t>(location.origin)];
+  if (!location.file_name.empty()) object["file"] = location.file_name;
+  if (location.has_page_breaks) object["page"] = location.first_page;
+  return object;
+}
+
+json FormatCitations(std::string_view answer_text, const PromptMessages& messages,
+                     std::string_view best_passage) {
   json citations = json::array();
   if (messages.GetDocuments().empty()) return citations;
-  for (const auto& [kind, text, match, is_ambiguous] :
-       CheckCitations(answer_text, messages.GetDocuments())) {
-    const json passage = match.empty()  ? json()
-                         : is_ambiguous ? json{{"text", match}}
-                                        : messages.LocatePassage(match);
-    citations.push_back({{"type", kCitationTypeNames[static_cast<size_t>(kind)]},
-                         {"text", text},
-                         {"answer_offset", text.begin() - answer_text.begin()},
-                         {"match", passage}});
+  for (const Citation& citation : CheckCitations(answer_text, messages.GetDocuments(),
+                                                 {messages.GetQuestions(), best_passage})) {
+    json match;
+    json locations = json::array();
+    for (const TextLocation& location : citation.locations) {
+      locations.push_back(FormatLocation(location, messages));
+      if (location.text.data() == citation.match.data()) match = locations.back();
+    }
+    if (citation.is_ambiguous) match = {{"text", citation.match}};
+    citations.push_back({{"type", kCitationTypeNames[static_cast<size_t>(citation.kind)]},
+                         {"text", citation.text},
+                         {"answer_offset", citation.text.begin() - answer_text.begin()},
+                         {"match", std::move(match)},
+                         {"locations", std::move(locations)}});
   }
   return citations;
 }
@@ -113,26 +122,28 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
                             vocabularies.FindDecoder(answer.GetMetadata().vocabulary_id));
   const DecodedPrompt prompt(decoder, GetWholePromptTokens(header));
   const PromptMessages messages(prompt, answer.GetMetadata().messages);
-  json body = {{"object", "list"},
-               {"data", json::array()},
-               {"citations", FormatCitations(answer.GetText(), messages)}};
+  json body = {{"object", "list"}, {"data", json::array()}};
   body.update(FormatKeptRanges(header, prompt, messages));
 
   SelectionService& selection = *context.services.settings.selection;
   const auto selector = selection.GetSelector();
   if (!selector) {
     body["encoder_failure"] = selector.error().message;
+    body["citations"] = FormatCitations(answer.GetText(), messages, {});
     return BuildJsonResponse(body);
   }
   const std::string cache_scope = context.principal.GetEmbeddingScope();
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
       decoder, GetWholePromptTokens(header), ListPromptMessages(answer.GetMetadata()), cache_scope);
   selection.NoteScopeUse(context.principal.id, cache_scope, context.last_byte_time);
+  std::string_view best_passage;
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
+    if (best_passage.empty()) best_passage = prompt.GetText(range);
     json source = messages.LocatePassage(prompt.GetText(range));
     source.update({{"begin", range.begin}, {"end", range.end}, {"text", text}, {"page", page}});
     body["data"].push_back(std::move(source));
   }
+  body["citations"] = FormatCitations(answer.GetText(), messages, best_passage);
   return BuildJsonResponse(body);
 }
 

@@ -15,10 +15,6 @@ th, td { padding: 4px 8px; border: 1px solid #999; text-align: left; vertical-al
 
 function copyWithoutControls(turn) {
   const copy = turn.element.cloneNode(true);
-  for (const link of copy.querySelectorAll("a.found")) {
-    const { location } = link.dataset;
-    if (location) link.after(createElement("span", { className: "small" }, ` [${location}]`));
-  }
   for (const link of copy.querySelectorAll(".source-link, a")) link.replaceWith(...link.childNodes);
   for (const element of copy.querySelectorAll("button, form, details, [hidden]")) element.remove();
   return copy;

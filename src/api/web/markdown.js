@@ -88,17 +88,23 @@ class TokenRenderer {
   }
 
   #renderText(text) {
-    return unmaskText(text).split(RANGE_MARKER).flatMap((part, index) => {
+    const parts = unmaskText(text).split(RANGE_MARKER);
+    return parts.flatMap((part, index) => {
       if (index % 2 === 0) return part ? [this.#openRange?.wrapText(part) ?? part] : [];
+      const suffix = part === RANGE_END ? (this.#openRange?.createSuffix?.() ?? []) : [];
       this.#openRange = part === RANGE_END ? undefined : this.ranges[part.slice(1, -1)];
-      return [];
+      // The suffix follows a closing quotation mark, and the "(b)" of a section.
+      const [closingText] = suffix.length > 0 ? /^(?:["”'’]|(?:\(\w{1,4}\))*)/.exec(parts[index + 1]) : [""];
+      parts[index + 1] = parts[index + 1].slice(closingText.length);
+      return closingText ? [closingText, ...suffix] : suffix;
     });
   }
 }
 
 /**
  * Returns the nodes of `markdown`. `ranges` are disjoint `{begin, end, wrapText}` in ascending order;
- * `wrapText` returns the node for each run of text between those string indices.
+ * `wrapText` returns the node for each run of text between those string indices. The optional
+ * `createSuffix` returns the nodes that follow the range.
  */
 export function renderMarkdown(markdown, ranges = []) {
   let source = maskLiterals(markdown);

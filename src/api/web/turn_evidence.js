@@ -2,6 +2,18 @@
 
 import { createButton, createElement, createNotice } from "./dom.js";
 
+const ORIGIN_PREFIXES = { comment: "a comment in ", deletion: "deleted text in " };
+
+const isConfirmed = ({ match }) => Boolean(match) && match.origin !== "question";
+
+// A question can state the user's own amount, but no section or wording of a document.
+const isMissing = ({ type, match, locations }) =>
+  !match && (type === "page" || locations.every(({ origin }) => origin === "question"));
+
+function describeSource({ origin, file = "the document" }) {
+  return origin === "question" ? "your question" : (ORIGIN_PREFIXES[origin] ?? "") + file;
+}
+
 export class TurnEvidence {
   /** `reply` is the body of GET /v1/records/ID/sources. */
   constructor(reply, viewer) {
@@ -23,37 +35,58 @@ export class TurnEvidence {
   listCitationRanges(answer) {
     const bytes = new TextEncoder().encode(answer);
     const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-    return this.citations.map(({ answer_offset: byteOffset, text, match }) => {
-      const begin = decoder.decode(bytes.subarray(0, byteOffset)).length;
-      const range = match && this.viewer.locatePassage(match);
-      const wrapText = (part) => {
-        const title = match ? `Show in the document ${range?.label}` : "Not in the document";
-        if (!match) return createElement("mark", { className: "missing", title }, part);
-        const onclick = (event) => {
-          event.preventDefault();
-          this.highlightPassages(range);
-        };
-        if (match.message_index === undefined && !range) {
-          return createElement("span", { className: "found", title: "In several documents" }, part);
-        }
-        if (!range) return part;
-        const link = createElement("a", { className: "found", href: "", title, onclick }, part);
-        link.dataset.location = range.label;
-        return link;
-      };
-      return { begin, end: begin + text.length, wrapText };
+    return this.citations.map((citation) => {
+      const begin = decoder.decode(bytes.subarray(0, citation.answer_offset)).length;
+      const wrapText = (part) =>
+        isConfirmed(citation)
+          ? this.#linkText(part, citation.match, "found")
+          : createElement("mark", { className: isMissing(citation) ? "missing" : "warning" }, part);
+      const createSuffix = () => this.#createLocationLabel(citation);
+      return { begin, end: begin + citation.text.length, wrapText, createSuffix };
+    });
+  }
+
+  #linkText(text, location, className = "") {
+    const range = location.origin !== "question" && this.viewer.locatePassage(location);
+    if (!range) return createElement("span", { className }, text);
+    const onclick = (event) => {
+      event.preventDefault();
+      this.highlightPassages(range);
+    };
+    return createElement("a", { className, href: "", title: "Show in the document", onclick }, text);
+  }
+
+  /** Returns nodes such as " [lease.pdf, page 2, 7; a comment in draft.docx]". */
+  #createLocationLabel(citation) {
+    const parts = citation.locations.flatMap((location, index) => {
+      const previous = citation.locations[index - 1];
+      const source = describeSource(location);
+      if (previous && describeSource(previous) === source) {
+        if (previous.page === location.page) return [];
+        if (previous.page && location.page) return [", ", this.#linkText(`${location.page}`, location)];
+      }
+      return ["; ", this.#linkText(location.page ? `${source}, page ${location.page}` : source, location)];
+    });
+    if (parts.length === 0) return [];
+    const prefix = isConfirmed(citation) ? "" : citation.type === "page" ? "the passage is in " : "only in ";
+    return [createElement("span", { className: "location small" }, ` [${prefix}`, ...parts.slice(1), "]")];
+  }
+
+  #createCitationNotices() {
+    const groups = [
+      ["error", "Not found in the document: ", (citation) => isMissing(citation) && citation.type !== "page"],
+      ["error", "Page not confirmed: ", (citation) => isMissing(citation) && citation.type === "page"],
+      ["warning", "Not in the current text: ", (citation) => !isMissing(citation) && !citation.match],
+    ];
+    return groups.flatMap(([kind, heading, isListed]) => {
+      const texts = this.citations.filter(isListed).map(({ type, text }) => (type === "quotation" ? `“${text}”` : text));
+      if (texts.length === 0) return [];
+      return createNotice(kind, createElement("strong", {}, heading), [...new Set(texts)].join("; "));
     });
   }
 
   createElements() {
-    const elements = [];
-    const missingTexts = this.citations
-      .filter(({ match }) => !match)
-      .map(({ type, text }) => (type === "quotation" ? `“${text}”` : text));
-    if (missingTexts.length > 0) {
-      const heading = createElement("strong", {}, "Not found in the document: ");
-      elements.push(createNotice("error", heading, [...new Set(missingTexts)].join("; ")));
-    }
+    const elements = this.#createCitationNotices();
     const items = this.sources.map((source) => {
       const button = createButton("", () => this.highlightPassages(source), "source-link");
       if (source.label) button.append(createElement("strong", {}, source.label), " ");

@@ -1,0 +1,153 @@
+#include "citations/cited_document.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "selection/sentence_splitter.h"
+#include "selection/text_pattern.h"
+#include "selection/tracked_changes.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxTitleWordCount = 20;
+constexpr size_t kMaxPageCount = 12;
+
+std::string RemoveComments(std::string text) {
+  ExtractComments(text);
+  return text;
+}
+
+std::vector<std::string_view> SplitIntoPages(std::string_view text) {
+  static const TextPattern kPageBreak(R"(\f)");
+  return kPageBreak.SplitText(text);
+}
+
+// A subsection's heading counts too.
+bool HasHeading(std::string_view text, const std::string& label) {
+  return std::ranges::any_of(SplitIntoSentences(text), [&](const Sentence& sentence) {
+    return std::ranges::any_of(sentence.heading_labels, [&](const std::string& heading) {
+      return heading == label || heading.starts_with(label + '.');
+    });
+  });
+}
+
+}  // namespace
+
+DocumentIndex::DocumentIndex(std::string text, std::string_view document)
+    : document_(document), text_(std::move(text)), words_(ListTextWords(text_)), sections_(text_) {
+  const CompactText amount_text = RemovePadding(text_, document);
+  amounts_ = ListAmounts(amount_text.text);
+  for (Amount& amount : amounts_) {
+    const size_t offset = amount.text.data() - amount_text.text.data();
+    const size_t begin = amount_text.GetSourceOffset(offset);
+    const size_t end = amount_text.GetSourceOffset(offset + amount.text.size() - 1) + 1;
+    amount.text = document.substr(begin, end - begin);
+  }
+}
+
+DocumentIndex::Matches DocumentIndex::FindQuotation(std::string_view quotation) const {
+  Matches matches = FindFragments(words_, ListFragments(quotation));
+  for (std::string_view& match : matches) match = GetDocumentView(match);
+  return matches;
+}
+
+DocumentIndex::Matches DocumentIndex::FindSection(const std::string& label) const {
+  const std::string_view match = sections_.FindSection(label);
+  if (match.empty()) return {};
+  // The sentence of a heading can include a short section on another page.
+  const std::vector<std::string_view> pages = SplitIntoPages(match);
+  const auto page =
+      std::ranges::find_if(pages, [&](std::string_view text) { return HasHeading(text, label); });
+  return {GetDocumentView(page == pages.end() ? match : *page)};
+}
+
+DocumentIndex::Matches DocumentIndex::FindAmount(const Amount& amount) const {
+  Matches matches;
+  for (const Amount& evidence : amounts_) {
+    if (amount.IsConfirmedBy(evidence)) matches.push_back(evidence.text);
+  }
+  return matches;
+}
+
+bool DocumentIndex::HasTitle(std::string_view title) const {
+  const auto opening = std::span(words_).first(std::min(words_.size(), kMaxTitleWordCount));
+  return !FindFragments(opening, ListFragments(title)).empty();
+}
+
+CitedDocument::CitedDocument(std::string_view text, TextOrigin origin)
+    : text_(text), origin_(origin) {
+  static const TextPattern kLabel(R"(^\s*(?:Document|File)(?: \d+)?: (.{1,1024}?)\r?\n)");
+  static const TextPattern kMarkup(R"(\[(?:deleted: |inserted: |comment))");
+  if (const auto label = kLabel.FindFirstMatch(text)) file_name_ = (*label)[1];
+  has_markup_ = kMarkup.OccursIn(text);
+  for (const char& byte : text) {
+    if (byte == '\f') page_breaks_.push_back(&byte);
+  }
+}
+
+std::vector<TextLocation> CitedDocument::FindLocations(std::string_view citation,
+                                                       const MatchFinder& find_matches) {
+  std::vector<TextLocation> locations;
+  const auto search_version = [&](std::optional<DocumentIndex>& index, TextOrigin origin,
+                                  const auto& build_text) {
+    if (!locations.empty()) return;
+    if (!index) index.emplace(build_text(), text_);
+    for (const std::string_view match : find_matches(*index)) {
+      std::optional<TextLocation> location = LocateMatch(match);
+      if (!location || (!locations.empty() && locations.back().first_page == location->first_page))
+        continue;
+      if (origin_ != TextOrigin::kQuestion) location->origin = origin;
+      locations.push_back(*location);
+      if (locations.size() == kMaxPageCount) return;
+    }
+  };
+  search_version(current_index_, TextOrigin::kDocument,
+                 [&] { return RemoveComments(AcceptChanges(text_)); });
+  if (!has_markup_) return locations;
+  search_version(comment_index_, TextOrigin::kComment, [&] {
+    std::string current_text = AcceptChanges(text_);
+    return ExtractComments(current_text);
+  });
+  search_version(former_index_, TextOrigin::kDeletion,
+                 [&] { return RemoveComments(RejectChanges(text_)); });
+  for (const auto& [notation, origin] :
+       {std::pair<const char*, TextOrigin>{"[comment", TextOrigin::kComment},
+        {"[deleted: ", TextOrigin::kDeletion},
+        {"[inserted: ", TextOrigin::kDocument}}) {
+    if (citation.contains(notation))
+      search_version(markup_index_, origin, [&] { return std::string(text_); });
+  }
+  return locations;
+}
+
+std::optional<TextLocation> CitedDocument::LocatePassage(std::string_view passage) const {
+  const std::string_view text = IntersectViews(text_, passage);
+  if (text.empty()) return std::nullopt;
+  return LocateMatch(std::ranges::max(SplitIntoPages(text), {}, &std::string_view::size));
+}
+
+std::optional<TextLocation> CitedDocument::LocateMatch(std::string_view match) const {
+  const std::string_view text = IntersectViews(text_, match);
+  if (text.empty()) return std::nullopt;
+  const auto get_page = [&](const char* byte) {
+    return 1 +
+           static_cast<int>(std::ranges::lower_bound(page_breaks_, byte) - page_breaks_.begin());
+  };
+  return TextLocation{.text = text,
+                      .origin = origin_,
+                      .file_name = file_name_,
+                      .has_page_breaks = !page_breaks_.empty(),
+                      .first_page = get_page(text.begin()),
+                      .last_page = get_page(text.end())};
+}
+
+std::string_view IntersectViews(std::string_view left, std::string_view right) {
+  constexpr std::string_view kWhiteSpace = " \t\r\n\f";
+  const char* begin = std::max(left.begin(), right.begin());
+  std::string_view common(begin, std::max(begin, std::min(left.end(), right.end())));
+  common.remove_prefix(std::min(common.find_first_not_of(kWhiteSpace), common.size()));
+  return common.substr(0, common.find_last_not_of(kWhiteSpace) + 1);
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "citations/amounts.h"
+#include "citations/word_search.h"
+#include "selection/section_index.h"
+
+namespace seqsplit {
+
+enum class TextOrigin : uint8_t { kDocument, kComment, kDeletion, kQuestion };
+
+struct TextLocation {
+  std::string_view text;
+  TextOrigin origin = TextOrigin::kDocument;
+  std::string_view file_name;    // Empty if the document has no line "Document: NAME".
+  bool has_page_breaks = false;  // Of the document.
+  int first_page = 1;
+  int last_page = 1;
+};
+
+// One version of a document's text. Each function returns views of the document.
+class DocumentIndex {
+ public:
+  using Matches = std::vector<std::string_view>;
+
+  // `text` is `document` with spaces in place of the bytes that this version lacks.
+  DocumentIndex(std::string text, std::string_view document);
+  DocumentIndex(const DocumentIndex&) = delete;
+  DocumentIndex& operator=(const DocumentIndex&) = delete;
+
+  Matches FindQuotation(std::string_view quotation) const;
+  Matches FindSection(const std::string& label) const;
+  Matches FindAmount(const Amount& amount) const;
+  bool HasTitle(std::string_view title) const;
+
+ private:
+  std::string_view GetDocumentView(std::string_view part) const {
+    return document_.substr(part.data() - text_.data(), part.size());
+  }
+
+  std::string_view document_;
+  std::string text_;
+  std::vector<TextWord> words_;
+  SectionIndex sections_;
+  std::vector<Amount> amounts_;
+};
+
+using MatchFinder = std::function<DocumentIndex::Matches(const DocumentIndex&)>;
+
+// A document or a question in which citations are looked up. Not thread-safe.
+class CitedDocument {
+ public:
+  // `origin` is kDocument or kQuestion.
+  CitedDocument(std::string_view text, TextOrigin origin);
+
+  // Returns one match for each page, up to a limit: those in the current text, or else those in
+  // comments, or else those in the text before its tracked changes. `citation` can quote the
+  // notation of a change or a comment.
+  std::vector<TextLocation> FindLocations(std::string_view citation,
+                                          const MatchFinder& find_matches);
+
+  // Returns the largest part of `passage` that is on one page, or no value unless `passage`, a view
+  // of the same string, overlaps this document.
+  std::optional<TextLocation> LocatePassage(std::string_view passage) const;
+
+ private:
+  std::optional<TextLocation> LocateMatch(std::string_view match) const;
+
+  std::string_view text_;
+  TextOrigin origin_;
+  std::string_view file_name_;
+  std::vector<const char*> page_breaks_;
+  bool has_markup_ = false;
+  // Each is built for its first search.
+  std::optional<DocumentIndex> current_index_;
+  std::optional<DocumentIndex> comment_index_;
+  std::optional<DocumentIndex> former_index_;
+  std::optional<DocumentIndex> markup_index_;
+};
+
+// Returns the common part of two views of one string, without surrounding white space.
+std::string_view IntersectViews(std::string_view left, std::string_view right);
+
+}  // namespace seqsplit

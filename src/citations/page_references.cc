@@ -1,0 +1,108 @@
+#include "citations/page_references.h"
+
+#include <algorithm>
+#include <string>
+
+#include "citations/number_words.h"
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxSubjectLocationCount = 48;
+
+bool IsPage(const Citation& citation) { return citation.kind == CitationKind::kPage; }
+
+bool AreInOneSentence(const Citation& first, const Citation& second) {
+  static const TextPattern kSentenceEnd(
+      R"(\n|(?<!\bNo|\bInc|\bLtd|\bCo)[.!?](?:["*)]|”)* +\**[A-Z])");
+  // A quotation can have the full stop, and the second citation can start the next sentence.
+  return !kSentenceEnd.OccursIn({first.text.end() - 1, second.text.begin() + 1});
+}
+
+// Returns the locations of the most specific kind among `citations`.
+std::vector<TextLocation> ListSubjectLocations(std::span<const Citation> citations) {
+  std::vector<TextLocation> locations;
+  for (const CitationKind kind :
+       {CitationKind::kQuotation, CitationKind::kAmount, CitationKind::kSection}) {
+    for (const Citation& citation : citations) {
+      for (const TextLocation& location : citation.locations) {
+        if (citation.kind == kind && location.origin != TextOrigin::kQuestion &&
+            locations.size() < kMaxSubjectLocationCount) {
+          locations.push_back(location);
+        }
+      }
+    }
+    if (!locations.empty()) break;
+  }
+  return locations;
+}
+
+void SetSubject(Citation& page, const std::vector<TextLocation>& locations) {
+  std::vector<int> numbers;
+  for (const TextWord& word : ListNormalizedWords(page.text)) {
+    if (IsNumber(word)) numbers.push_back(std::stoi(std::string(word.key.begin(), word.key.end())));
+  }
+  const auto match = std::ranges::find_if(locations, [&](const TextLocation& location) {
+    return !numbers.empty() && location.first_page <= numbers.back() &&
+           numbers.front() <= location.last_page;
+  });
+  page.locations = match == locations.end() ? locations : std::vector{*match};
+  if (match != locations.end()) page.match = match->text;
+}
+
+}  // namespace
+
+std::vector<std::string_view> ListPageReferences(std::string_view text, bool is_bare) {
+  static const std::string kRange =
+      R"(\d{1,5}(?:(?: ?(?:-|–) ?| to | through )\d{1,5})?\b(?![.,]\d))";
+  static const TextPattern kReference(
+      R"((?i)(?<![\w-])(?<!per |a |each )(?:page(s)?(?: numbers?| no\.)?(?: is| are)?[*:]*|(?-i:p(p)?\.|[Pp]g\.))[ *#]*)" +
+      kRange + R"(|\bpage (?:)" + BuildNumberWordPattern(false) + R"()\b|\b(?:)" +
+      BuildNumberWordPattern(true) + R"() page\b)");
+  static const TextPattern kBareReference(R"(^\**\K()" + kRange + ")");
+  static const TextPattern kNextItem("^(?:,? (?:and|or|&) |, )(" + kRange + ")");
+  std::vector<std::string_view> references;
+  for (const TextPattern::Match& match :
+       (is_bare ? kBareReference : kReference).FindAllMatches(text)) {
+    references.push_back(match[0]);
+    if (match[1].empty() && match[2].empty()) continue;
+    while (const auto item = kNextItem.FindFirstMatch({references.back().end(), text.end()}))
+      references.push_back((*item)[1]);
+  }
+  return references;
+}
+
+void CheckPageReferences(std::span<Citation> citations,
+                         const std::optional<TextLocation>& best_passage) {
+  using Iterator = std::span<Citation>::iterator;
+  const auto find_sentence_end = [&](Iterator begin) {
+    const auto last = std::adjacent_find(begin, citations.end(), std::not_fn(AreInOneSentence));
+    return last == citations.end() ? last : last + 1;
+  };
+  const auto first_page = std::ranges::find_if(citations, IsPage);
+  for (auto begin = citations.begin(), end = begin; begin != citations.end(); begin = end) {
+    end = find_sentence_end(begin);
+    // A run of pages is one claim. In a sentence with several, each precedes or each follows its
+    // subjects.
+    for (Iterator previous_end = begin, run;
+         (run = std::find_if(previous_end, end, IsPage)) != end;) {
+      const auto run_end = std::find_if_not(run, end, IsPage);
+      const auto next_run = std::find_if(run_end, end, IsPage);
+      const bool is_only_run = previous_end == begin && next_run == end;
+      std::vector<TextLocation> locations =
+          ListSubjectLocations(is_only_run      ? std::span(begin, end)
+                               : IsPage(*begin) ? std::span(run_end, next_run)
+                                                : std::span(previous_end, run));
+      if (locations.empty() && run == first_page) {
+        if (std::none_of(run_end, citations.end(), IsPage))
+          locations = ListSubjectLocations(citations);
+        if (locations.empty() && best_passage) locations = {*best_passage};
+      }
+      for (Citation& page : std::span(run, run_end)) SetSubject(page, locations);
+      previous_end = run_end;
+    }
+  }
+}
+
+}  // namespace seqsplit

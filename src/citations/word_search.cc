@@ -1,0 +1,163 @@
+#include "citations/word_search.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+
+#include "citations/amounts.h"
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxOmittedWordCount = 300;
+
+constexpr std::u32string_view kMinusKey = U"-";
+constexpr std::u32string_view kSigns = U"%‰<>≤≥≠≈±+×÷☐☑☒";
+// Between two digits, these make a fraction, a date, a ratio or a time.
+constexpr std::u32string_view kNumberSeparators = U"/⁄:";
+
+bool StartsWithDigit(std::string_view text) {
+  return !text.empty() && text[0] >= '0' && text[0] <= '9';
+}
+
+// `rest` follows the character, which follows no letter or digit.
+bool IsMinusSign(utf8proc_int32_t code_point, std::string_view rest) {
+  static const TextPattern kNumber(R"(^(?:\$|€|£)?\.?\d)");
+  return (code_point == '-' || code_point == U'−' || code_point == U'–') && kNumber.OccursIn(rest);
+}
+
+// Appends the digit groups and decimals at the start of `rest` to the number `word`, so that
+// "5,000" matches "5000.00" but no part of "5,000,000".
+void ExtendNumber(TextWord& word, std::string_view& rest) {
+  while (rest.starts_with(',') || rest.starts_with('.')) {
+    const std::string_view group = rest.substr(0, rest.find_first_not_of("0123456789", 1));
+    if (group.size() == 1) return;
+    const bool is_thousands = group[0] == ',' && group.size() == 4;
+    if (group != ".00") word.key.append(group.begin() + is_thousands, group.end());
+    word.source = {word.source.begin(), group.end()};
+    rest.remove_prefix(group.size());
+  }
+}
+
+// Returns whether two consecutive words are one term, as in "non-exclusive", "can't" and "1/2".
+bool FormOneTerm(const TextWord& first, const TextWord& second) {
+  const std::string_view gap(first.source.end(), second.source.begin());
+  const auto is_separator = [](const TextWord& word) {
+    return kNumberSeparators.contains(word.key);
+  };
+  static const TextPattern kHyphen(R"(^(?:-|‐|‑|\xC2\xAD)(?:\r?\n[ \t]*)?\z)");
+  if (gap == "'" || gap == "’") return second.key == U"t";
+  return kHyphen.OccursIn(gap) || (first.key == U"non" && !gap.contains('.')) ||
+         is_separator(first) || is_separator(second) ||
+         (gap == "–" && StartsWithDigit(first.source) && StartsWithDigit(second.source));
+}
+
+// Returns whether `match`, a part of `words`, lacks the sign or another part of a number or term.
+bool CutsTerm(std::span<const TextWord> words, std::span<const TextWord> match) {
+  const auto is_continued = [&](const TextWord& word) {
+    return StartsWithDigit(word.source) &&
+           ContinuesNumber(word.source, {word.source.end(), words.back().source.end()});
+  };
+  if (is_continued(match.back())) return true;
+  if (match.end() != words.end() && FormOneTerm(match.back(), *match.end())) return true;
+  if (match.data() == words.data()) return false;
+  const TextWord& previous = match.data()[-1];
+  return previous.key == kMinusKey || FormOneTerm(previous, match.front()) ||
+         (StartsWithDigit(match.front().source) && is_continued(previous));
+}
+
+std::span<const TextWord> FindWords(std::span<const TextWord> all_words,
+                                    std::span<const TextWord> searched_words,
+                                    std::span<const TextWord> fragment) {
+  for (std::span<const TextWord> rest = searched_words;;) {
+    const std::span<const TextWord> match =
+        std::ranges::search(rest, fragment, {}, &TextWord::key, &TextWord::key);
+    if (match.empty() || !CutsTerm(all_words, match)) return match;
+    rest = {match.begin() + 1, rest.end()};
+  }
+}
+
+}  // namespace
+
+std::vector<TextWord> ListTextWords(std::string_view text) {
+  // A footnote marker, unlike a number in a draft's brackets, touches the text before it. The
+  // second alternative is the marker of a quoted line.
+  static const TextPattern kMarkup(R"((?m)(?<=[\w.,;:")\]]|”)\[\d{1,3}\]|^(?:>++ )+|^>++\r?$)");
+  std::vector<TextWord> words;
+  for (std::string_view rest : kMarkup.SplitText(text)) {
+    for (bool is_in_word = false, follows_term = false; !rest.empty();) {
+      utf8proc_int32_t code_point = 0;
+      const auto byte_count = std::max<utf8proc_ssize_t>(
+          1, utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(rest.data()),
+                              std::ssize(rest), &code_point));
+      const utf8proc_category_t category = utf8proc_category(code_point);
+      const std::string_view after = rest.substr(byte_count);
+      const bool is_minus = !follows_term && IsMinusSign(code_point, after);
+      const bool separates_digits = is_in_word && StartsWithDigit(words.back().source) &&
+                                    StartsWithDigit(after) &&
+                                    kNumberSeparators.contains(static_cast<char32_t>(code_point));
+      const bool joins_word =
+          category == UTF8PROC_CATEGORY_LU || category == UTF8PROC_CATEGORY_LL ||
+          category == UTF8PROC_CATEGORY_MN || category == UTF8PROC_CATEGORY_MC ||
+          category == UTF8PROC_CATEGORY_ND ||
+          (code_point == '.' && !follows_term && StartsWithDigit(after));
+      if (joins_word || is_minus || category == UTF8PROC_CATEGORY_LO ||
+          category == UTF8PROC_CATEGORY_NO || category == UTF8PROC_CATEGORY_SC ||
+          category == UTF8PROC_CATEGORY_NL || separates_digits ||
+          kSigns.contains(static_cast<char32_t>(code_point))) {
+        if (!joins_word || !is_in_word) words.push_back({.key = {}, .source = rest});
+        words.back().key +=
+            is_minus ? kMinusKey[0] : static_cast<char32_t>(utf8proc_tolower(code_point));
+        words.back().source = {words.back().source.begin(), after.begin()};
+      }
+      is_in_word = joins_word;
+      follows_term =
+          joins_word || std::u32string_view(U"%).-").contains(static_cast<char32_t>(code_point));
+      rest = after;
+      if (category == UTF8PROC_CATEGORY_ND) ExtendNumber(words.back(), rest);
+    }
+  }
+  // The converter writes the unit "m²" as "m^2".
+  for (TextWord& word : words) {
+    if (word.key != U"2" && word.key != U"3") continue;
+    const std::string_view prefix(text.begin(), word.source.begin());
+    if (prefix.size() > 1 && prefix.ends_with('^') &&
+        !StartsWithDigit(prefix.substr(prefix.size() - 2))) {
+      word.key = word.key == U"2" ? U"²" : U"³";
+    }
+  }
+  return words;
+}
+
+std::vector<std::vector<TextWord>> ListFragments(std::string_view quotation) {
+  static const TextPattern kOmission(R"(\. ?\. ?\.|…|\w*\[[^\]\d]*\]\w*)");
+  std::vector<std::vector<TextWord>> fragments;
+  for (const std::string_view part : kOmission.SplitText(quotation)) {
+    if (auto words = ListTextWords(part); !words.empty()) fragments.push_back(std::move(words));
+  }
+  return fragments;
+}
+
+std::vector<std::string_view> FindFragments(std::span<const TextWord> words,
+                                            std::span<const std::vector<TextWord>> fragments) {
+  const std::span<const TextWord> all_words = words;
+  std::vector<std::string_view> matches;
+  while (!fragments.empty()) {
+    const std::span<const TextWord> first = FindWords(all_words, words, fragments.front());
+    if (first.empty()) break;
+    std::span<const TextWord> last = first;
+    for (const std::vector<TextWord>& fragment : fragments.subspan(1)) {
+      const std::span<const TextWord> rest(last.end(), words.end());
+      last = FindWords(all_words,
+                       rest.first(std::min(rest.size(), kMaxOmittedWordCount + fragment.size())),
+                       fragment);
+      if (last.empty()) break;
+    }
+    if (!last.empty()) matches.emplace_back(first.front().source.begin(), last.back().source.end());
+    words = {last.empty() ? first.begin() + 1 : last.end(), words.end()};
+  }
+  return matches;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,134 @@
+#include "extraction/value_source.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "citations/amounts.h"
+#include "citations/number_words.h"
+#include "selection/tracked_changes.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+// Text identifies a passage only if it has about four words.
+constexpr size_t kMinDistinctByteCount = 24;
+// A quote is cut at its length limit, or is a heading, so the value can be this far outside it.
+constexpr ptrdiff_t kContextWordCount = 40;
+constexpr size_t kMaxPassageCount = 16;
+
+void AppendScalars(const json& value, std::vector<json>& scalars) {
+  if (value.is_structured()) {
+    for (const json& member : value) AppendScalars(member, scalars);
+  } else if (value.is_number() || (value.is_string() && value != "")) {
+    scalars.push_back(value);
+  }
+}
+
+// Returns a view of `passage`, which is empty unless the passage states `scalar`.
+std::string_view FindScalar(std::string_view passage, const json& scalar) {
+  std::string text = scalar.is_string() ? scalar.get<std::string>() : scalar.dump();
+  if (const auto matches = FindFragments(ListTextWords(passage), ListFragments(text));
+      !matches.empty())
+    return matches[0];
+  const auto find_amount = [amounts = ListAmounts(passage)](const Amount& amount) {
+    const auto match =
+        std::ranges::find_if(amounts, std::bind_front(&Amount::IsConfirmedBy, &amount));
+    return match == amounts.end() ? std::string_view() : match->text;
+  };
+  // A bare number can be an amount with a magnitude, such as "$2 million".
+  if (text.find_first_not_of("0123456789.,") == std::string::npos) {
+    for (const char* symbol : {"$", "€", "£"}) {
+      for (const Amount& amount : ListAmounts(symbol + text)) {
+        if (const std::string_view match = find_amount(amount); !match.empty()) return match;
+      }
+    }
+  }
+  std::vector<std::string_view> required_matches;
+  for (const Amount& amount : ListAmounts(text)) {
+    required_matches.push_back(find_amount(amount));
+    std::fill_n(&text[amount.text.data() - text.data()], amount.text.size(), ' ');
+  }
+  std::vector<std::string_view> other_matches;
+  const std::vector<TextWord> passage_words = ListNormalizedWords(passage);
+  for (const TextWord& word : ListNormalizedWords(text)) {
+    if (word.key == U"/") continue;
+    const auto match = std::ranges::find(passage_words, word.key, &TextWord::key);
+    const bool is_required = IsNumber(word) || (word.source[0] >= 'A' && word.source[0] <= 'Z');
+    (is_required ? required_matches : other_matches)
+        .push_back(match == passage_words.end() ? "" : match->source);
+  }
+  const size_t missing_count = std::erase(other_matches, "");
+  if (std::ranges::count(required_matches, "") > 0 || missing_count > other_matches.size())
+    return {};
+  return !required_matches.empty() ? required_matches[0]
+         : !other_matches.empty()  ? other_matches[0]
+                                   : "";
+}
+
+// A long value goes first, because a small model's quote can be about something else. Halves are
+// tried because a text can end inside a word, or differ from the document in one word.
+std::vector<std::string_view> ListSearchTexts(const json& value, std::string_view quote) {
+  std::string_view value_text;
+  if (value.is_string()) value_text = value.get_ref<const std::string&>();
+  std::vector<std::string_view> texts;
+  for (const std::string_view text : {value_text, quote}) {
+    const std::vector<TextWord> words = ListTextWords(text);
+    if (text.size() < kMinDistinctByteCount || words.empty()) continue;
+    texts.push_back(text);
+    if (const size_t offset = words[words.size() / 2].source.data() - text.data();
+        std::min(offset, text.size() - offset) >= kMinDistinctByteCount)
+      texts.insert(texts.end(), {text.substr(0, offset), text.substr(offset)});
+  }
+  // One word, such as "5%", can occur anywhere.
+  if (value_text.contains(' ')) texts.push_back(value_text);
+  texts.push_back(quote);
+  return texts;
+}
+
+}  // namespace
+
+ValueSourceFinder::ValueSourceFinder(std::string_view document)
+    : document_(document), current_text_(AcceptChanges(document)) {
+  ExtractComments(current_text_);
+  words_ = ListTextWords(current_text_);
+}
+
+std::optional<ValueSource> ValueSourceFinder::FindSource(const json& value,
+                                                         std::string_view quote) const {
+  const auto get_document_view = [&](std::string_view part) {
+    return document_.substr(part.data() - current_text_.data(), part.size());
+  };
+  std::vector<json> scalars;
+  AppendScalars(value, scalars);
+  const auto is_absent = [&](const json& scalar) {
+    return FindScalar(current_text_, scalar).empty();
+  };
+  if (scalars.size() > 1 && std::ranges::any_of(scalars, is_absent)) return std::nullopt;
+  for (const std::string_view text : ListSearchTexts(value, quote)) {
+    std::vector<std::string_view> passages = FindFragments(words_, ListFragments(text));
+    passages.resize(std::min(passages.size(), kMaxPassageCount));
+    for (const std::string_view passage : passages) {
+      std::string_view match = scalars.empty() ? passage : "";
+      for (const std::string_view context : {passage, ExtendPassage(passage)}) {
+        for (auto scalar = scalars.begin(); scalar != scalars.end() && match.empty(); ++scalar)
+          match = FindScalar(context, *scalar);
+      }
+      if (!match.empty()) return ValueSource{get_document_view(passage), get_document_view(match)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::string_view ValueSourceFinder::ExtendPassage(std::string_view passage) const {
+  const auto find_index = [&](const char* byte) {
+    const auto get_begin = [](const TextWord& word) { return word.source.begin(); };
+    return std::ranges::lower_bound(words_, byte, {}, get_begin) - words_.begin();
+  };
+  const ptrdiff_t begin = std::max<ptrdiff_t>(find_index(passage.begin()) - kContextWordCount, 0);
+  const ptrdiff_t end = std::min(find_index(passage.end()) + kContextWordCount, std::ssize(words_));
+  return {words_[begin].source.begin(), words_[end - 1].source.end()};
+}
+
+}  // namespace seqsplit

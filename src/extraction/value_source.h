@@ -1,0 +1,40 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "citations/word_search.h"
+
+namespace seqsplit {
+
+// Views of a document.
+struct ValueSource {
+  std::string_view quote;
+  std::string_view value;  // Its first word, in or beside the quote.
+};
+
+// Finds extracted values in a document's current text, without its comments.
+class ValueSourceFinder {
+ public:
+  explicit ValueSourceFinder(std::string_view document);
+  ValueSourceFinder(const ValueSourceFinder&) = delete;
+  ValueSourceFinder& operator=(const ValueSourceFinder&) = delete;
+
+  // Returns a passage that has the model's `quote`, `value` or half of either, and states `value`:
+  // it has each of its amounts, numbers and capitalised words, and half of its other words. For a
+  // list or an object, it states one member, and the document states the others. A boolean has no
+  // text, so it needs only its quote.
+  std::optional<ValueSource> FindSource(const nlohmann::json& value, std::string_view quote) const;
+
+ private:
+  std::string_view ExtendPassage(std::string_view passage) const;
+
+  std::string_view document_;
+  std::string current_text_;  // With the offsets of `document_`.
+  std::vector<TextWord> words_;
+};
+
+}  // namespace seqsplit

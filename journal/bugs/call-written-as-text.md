@@ -2,8 +2,24 @@
 
 **Found by** the tester of the citation fixes, and reproduced by the second. After a call for unit A, Granite 3.3 2B answered "And unit B?" with the text `[{"name": "get_rent", "arguments": {"unit": "B"}}]`. Two questions that the earlier result answered got sentences. Release 0.2.2 wrote "Let me check that for you."
 
-**Cause.** The prompt has the earlier call, but [lists no tools](excluded-tools-in-the-prompt.md), and the model imitates the call without its marker.
+**Wrong guess.** The prompt has the earlier call, but [lists no tools](excluded-tools-in-the-prompt.md), so the model seemed to imitate that call without its marker.
 
-**Open.** Without the marker, the text is JSON that a user can have asked for. Listing the tools gave empty answers to 6 of 6 questions. Neither alternative was tried further.
+**Cause.** The model's best token is the marker, with a log probability of -0.0. The grammar rejects it, and the next best is `[{"`, at -6.4.
 
-**Test.** An expected failure in `tests/known_bugs/test_known_answers.py`. Random weights imitate nothing, so it shows only the cause: a prompt with a call of a tool that it does not list.
+Each option ran on the 2B, with three questions that need another call and one that the earlier result answers:
+
+| Option | Calls as text | Invented values | Uses the earlier result |
+|---|---|---|---|
+| 0.2.4 | 3 | 0 | Yes |
+| The earlier call as prose in the user's message | 2 | 2 | Yes |
+| "No tool can be called now" after the question | 0 | 1 | No |
+| **Chosen:** only the start of a word replaces a forbidden marker | 0 | 2 | Yes |
+| That, and "do not guess" after the result | 0 | 2 | Yes |
+| That, and "do not guess" after the question | 0 | 0 | No |
+
+An answer from earlier results is what `none` is for, so no instruction is added. JSON that a user asks for is unaffected, because the marker is then not the best token.
+The header's `grammar.forbidden_call_marker` turns the rule on, so records of 0.2.4 keep their tokens.
+
+**Limit.** The model can invent the value that it could not look up, as it can for any question that its prompt does not answer.
+
+**Test.** `ConstrainedSamplingTest.WordReplacesTheMarkerOfAForbiddenCall`.

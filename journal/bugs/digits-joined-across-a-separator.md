@@ -14,13 +14,28 @@ Without one, they have their English meanings. If the grammar allows only digits
 
 The header's `grammar.ends_number_at_separator` turns the rule on, so records of 0.2.4 keep their tokens.
 
+**Wrong guess.** That rule fixed the reported prompt, and none of seven other amounts. A model that reads `"type": "integer"` in its prompt drops the point by itself:
+after "975", the 2B gave "5" a log probability of -0.0 and "." one of -3.8. So the prompt had to change too. Wrong values for five amounts with cents, on the 2B:
+
+| The prompt's schema has | Wrong |
+|---|---|
+| `integer` | 5 |
+| `integer`, and "Omit any decimals: 12.34 is 12" | 4 |
+| `integer`, and "Rounded to a whole number" | 3 |
+| `number` | 0 |
+| **Chosen:** `number` with `multipleOf: 1`, which means the same as `integer` | 0 |
+
+Forbidding every digit that follows a decimal point in the prompt was rejected: `rent_cents` has to be 97550, and still is.
+
 Wrong integers for 16 spellings of a rent, greedy, as the only property and before a second one:
 
-| Model | 0.2.4 | Now |
-|---|---|---|
-| Granite 3.3 2B | 7 and 7 | NEW2B |
-| Granite 4.0 350M | 4 and 6 | NEW350 |
+| Model | 0.2.4 | The sampling rule alone | With the prompt's change |
+|---|---|---|---|
+| Granite 3.3 2B | 7 and 7 | 7 and 7 | 0 and 0 |
+| Granite 4.0 350M | 4 and 6 | 3 and 5 | 4 and 3 |
+
+The 350M model miscopies digits, as in 34800 for $48,300, and still writes 97550 for "975,50 €".
 
 **Limit.** A comma that the grammar accepts is JSON's own, so "1," before another property is 1. Neither model wrote that for any of these amounts.
 
-**Tests.** `src/engine/constrained_sampling_test.cc`.
+**Tests.** `src/engine/constrained_sampling_test.cc`, `tests/answers/test_integer_schemas.py`.

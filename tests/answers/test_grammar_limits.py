@@ -22,12 +22,12 @@ def test_redraw_among_many_alternatives_equals_a_full_search(start_cluster):
     model = "random:tiny,tokenizer=ibm-granite/granite-4.0-350m"
     node = start_cluster(node_count=2, model=model).nodes[0]
     alternatives = [
-        {"properties": {"id": {"type": "integer"}, f"key{index}": {"type": "boolean"}}}
+        {"properties": {"id": {"type": "number"}, f"key{index}": {"type": "boolean"}}}
         for index in range(400)
     ]
     body = build_schema_body({"anyOf": alternatives}, temperature=1, seed=2, max_tokens=4)
     tokens = node.request_json(CHAT_PATH, body)["seqsplit"]["tokens"]
-    expected_token_ids = [517, 24144, 2611, 81923]  # From release 0.2.0.
+    expected_token_ids = [517, 24144, 97778, 55160]  # From release 0.2.4.
     assert [token["token_id"] for token in tokens] == expected_token_ids
 
 

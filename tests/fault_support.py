@@ -21,23 +21,23 @@ PROGRESS_TOKEN_COUNT = 10
 
 
 @contextlib.contextmanager
-def check_workload(urls, api_key, output_directory, options=OPTIONS, model=MODEL):
+def check_workload(urls, api_key, output_directory):
     """Yields a generating workload. Afterwards, checks its history and every record."""
     history_path = output_directory / "history.jsonl"
     recorder = Recorder(HistoryWriter(history_path), urls, api_key, key_count=2)
-    with run_workload(recorder, read_documents(SAMPLES_DIRECTORY), 300, options) as workload:
+    with run_workload(recorder, read_documents(SAMPLES_DIRECTORY), 300, OPTIONS) as workload:
         workload.start_sessions()
         wait_until(
             lambda: (
                 sum(bool(call.texts) for call in recorder.calls)
-                >= options.session_count + len(urls)
+                >= OPTIONS.session_count + len(urls)
             )
         )
         yield workload
     history = read_history(history_path)
     assert find_violations(history) == []
     records = list(chain(*group_records(history)))
-    assert find_differences(records, BINARY_PATH, ["--model", model, "--threads", "2"]) == []
+    assert find_differences(records, BINARY_PATH, ["--model", MODEL, "--threads", "2"]) == []
 
 
 def start_call(workload, text, token_count):

@@ -1,19 +1,23 @@
 """Upgrades a running cluster to a build with the next release number and protocol version."""
 
+import contextlib
 import re
 import signal
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from fault_support import check_workload, wait_for_progress
-from faults.workload import WorkloadOptions
+from api_support import SLOW_MODEL
+from loadgen.verification import verify_records
 from local_cluster import BINARY_PATH, wait_until
 from patched_build import ROOT_DIRECTORY, compile_patched_copy, link_program
+from seqsplit_client import Client
 
 VERSION_SOURCE = (ROOT_DIRECTORY / "src/net/protocol_version.cc").read_text()
 VERSION = int(re.search(r"kMaxProtocolVersion = (\d+)", VERSION_SOURCE)[1])
 NEXT_RELEASE = "99.0.0"
-MODEL = "random:tiny"
+STREAM_TOKEN_COUNT = 10000  # No stream reaches it.
 
 # The next version frames each write of tokens with a zero byte, which this one cannot parse.
 MESSAGE_PATCH = {
@@ -58,22 +62,51 @@ def wait_for_activation(nodes):
     wait_until(lambda: {get_active_version(node) for node in nodes} == {VERSION + 1})
 
 
-def test_six_nodes_are_upgraded_in_turn_under_25_streams(start_cluster, next_binary_path, tmp_path):
-    cluster = start_cluster(node_count=6, model=MODEL)
+def read_stream(client, prompt, tokens, is_stopping):
+    """Appends to `tokens` until `is_stopping` is set. The client raises an error at any gap."""
+    limits = {"min_tokens": STREAM_TOKEN_COUNT, "max_tokens": STREAM_TOKEN_COUNT}
+    with client.stream_chat([{"role": "user", "content": prompt}], **limits) as stream:
+        for token in stream:
+            tokens.append(token)
+            if is_stopping.is_set():
+                return
+    pytest.fail(f"the stream ended during the upgrade, after {len(tokens)} tokens")
+
+
+def wait_for_progress(token_lists, futures):
+    for tokens, count, future in zip(
+        token_lists, list(map(len, token_lists)), futures, strict=True
+    ):
+        wait_until(lambda t=tokens, n=count, f=future: len(t) > n or (f.done() and f.result()), 120)
+
+
+def test_six_nodes_are_upgraded_in_turn_under_25_streams(start_cluster, next_binary_path):
+    cluster = start_cluster(node_count=6, model=SLOW_MODEL)
     urls = [node.url for node in cluster.nodes]
-    options = WorkloadOptions(session_count=25, session_token_count=10000, rate_per_hour=0)
-    with check_workload(urls, cluster.api_key, tmp_path, options, MODEL) as workload:
+    token_lists = [[] for _ in range(25)]
+    futures, is_stopping = [], threading.Event()
+    with ThreadPoolExecutor(len(token_lists)) as pool, contextlib.ExitStack() as stack:
+        stack.callback(is_stopping.set)
+        for index, tokens in enumerate(token_lists):
+            client = Client(urls[index % 6 :] + urls[: index % 6], cluster.api_key)
+            futures.append(pool.submit(read_stream, client, f"Hi {index}", tokens, is_stopping))
         for node in cluster.nodes:
+            wait_for_progress(token_lists, futures)
             assert get_active_version(node) == VERSION
             assert "new write format" not in cluster.log_path.read_text()
             install_binary(cluster, node, next_binary_path)
-            wait_for_progress(workload)
         wait_for_activation(cluster.nodes)
         wait_until(lambda: "new write format" in cluster.log_path.read_text())
-        wait_for_progress(workload)
-        outcomes = {call.outcome for call in workload.recorder.calls if call.kind == "session"}
-        assert outcomes <= {None, "completed"}
+        wait_for_progress(token_lists, futures)
+    assert [future.exception() for future in futures] == [None] * len(futures)
     assert "malformed message" not in cluster.log_path.read_text()
+    records = {}
+    for tokens in token_lists:
+        record = client.request_json("GET", f"/v1/records/{tokens[0].response_id}")
+        stored_ids = [token["token_id"] for token in record["tokens"]]
+        assert [token.token_id for token in tokens] == stored_ids[: len(tokens)]
+        records[record["id"]] = record
+    assert verify_records(records, [str(BINARY_PATH), "verify", "--model", SLOW_MODEL]) == []
 
 
 def test_activation_awaits_storage_nodes_and_rejects_old_nodes(start_cluster, next_binary_path):
@@ -95,6 +128,7 @@ def test_activation_awaits_storage_nodes_and_rejects_old_nodes(start_cluster, ne
     wait_for_activation(cluster.nodes)
     remedy = f"upgrade laptop to seqsplit {NEXT_RELEASE}"
     wait_until(lambda: re.search(rf"\[laptop\].*{remedy}", cluster.log_path.read_text()))
+    wait_until(lambda: not first.get_members()["laptop"]["is_reachable"])
     assert "until they are upgraded: laptop" in cluster.run_command("doctor").stdout
     install_binary(cluster, laptop, next_binary_path)
     laptop.complete_chat()

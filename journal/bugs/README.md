@@ -218,6 +218,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A PDF's text was dropped or changed where the page had two readings](ambiguous-pdf-text-was-dropped.md)
 - [Logos and colours gave most files a warning](logos-and-colours-gave-warnings.md)
 - [Covered PDF text was read as current](covered-pdf-text-was-read.md)
+- [Losses and leaks after PDF rendering and table tags](losses-after-pdf-rendering.md)
 - [A tick between two lines was left out without a warning](tick-between-lines-lost-silently.md)
 - [A complete mail with a signature seemed cut](signed-mail-seemed-cut.md)
 - [Rows beside another table were joined](rows-beside-a-table-joined.md)

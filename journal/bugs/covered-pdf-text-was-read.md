@@ -12,13 +12,13 @@
 | Compare the box of each real glyph | A replacement on a white box, or a label on a black one, changes the box of the text below it. A full stop changes about one pixel, and a font that is not installed none. Not built |
 | Render each glyph as a solid quadrilateral, and overlapping glyphs in separate passes (chosen) | Needs no font, so all nodes agree. Of 96 public and sample PDFs, five lost text. Four are copies of a page on which a magnifier does cover it. One has charts with white labels on near white, and text over a picture of the same text |
 
-An OCR layer paints nothing. Its words are left out where the rendering has one colour, if that is dark or anything was painted after the scan. That also covers a black box in the scan's own pixels.
+An OCR layer paints nothing. [Its words need another check](losses-after-pdf-rendering.md).
 
 **Wrong guess.** Splash's stroke adjustment also moves the edges of filled rectangles, which dropped every fifth letter until it was turned off for the quadrilaterals.
 
 **Cost.** The 397 pages of Valgrind's manual took 1.1 s. With rendering they took 11.0 s of CPU time, and 7.9 s once freed bitmaps stayed in the heap, on a loaded machine. Up to four threads share the pages.
 Skipping the check after a time budget would disclose text, so a slow file reports progress as OCR does, and is refused after 300 s.
 
-**Limits.** Words that were erased to white in a scan's own pixels stay in its OCR layer. A bold letter over a picture of itself can count as invisible. A font with blank glyphs counts as visible.
+**Limits.** A font with blank glyphs counts as visible.
 
 **Tests.** `tests/documents/test_documents_pdf_visibility.py`; 17 of its first 29 cases failed before.

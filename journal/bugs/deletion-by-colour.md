@@ -8,7 +8,7 @@
 
 **Fix.** Two adjacent numbers within a sentence are no current text, so the red one is marked as deleted, in PDF, Word files and HTML. The other cases get their warnings.
 
-**Still open.** A red word can be a deletion, an insertion or emphasis, with the same bytes. Marking it would turn "Tenant may **not** sublet" into its opposite. A red heading or sentence without a replacement has [no warning](logos-and-colours-gave-warnings.md).
+**Still open.** A red word can be a deletion, an insertion or emphasis, with the same bytes. Marking it would turn "Tenant may **not** sublet" into its opposite. A red heading without a replacement has [no warning](logos-and-colours-gave-warnings.md).
 
 **Cost.** One of the 55 exported contracts gains the table warning.
 

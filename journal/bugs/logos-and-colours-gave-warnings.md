@@ -14,6 +14,6 @@ OCR of up to six words without a digit, as in a logo, gives no warning. The XML 
 
 **Failed attempt.** OCR read a signature as "ee ey dif 2". An uncertain result for a page's small pictures is discarded.
 
-**Cost.** A page with a signature takes 1 to 2 s of OCR. Handwriting in a small picture, and a red sentence that is deleted without a replacement or a strike-through, have no warning.
+**Cost.** A page with a signature takes 1 to 2 s of OCR. Handwriting in a small picture has no warning. Red sentences and unsigned red numbers [got theirs back](losses-after-pdf-rendering.md) after these counts were taken.
 
 **Tests.** `tests/documents/test_documents_warnings.py`; 15 of its 17 cases failed before.

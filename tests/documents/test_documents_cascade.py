@@ -161,3 +161,10 @@ def test_has_selector_is_not_cached_for_each_rule_and_element():
     body = "<div><p><b>Fee</b></p></div>" * 3000
     baseline_memory = measure_peak_memory(build_page("", body))
     assert measure_peak_memory(build_page(style_sheet, body)) < 1.5 * baseline_memory
+
+
+def test_white_text_on_a_saved_variable_background_is_read():
+    style = "p { color: rgb(255, 255, 255); background-image: ; background-color: ; }"
+    page = f"<!DOCTYPE html><html><style>{style}</style><h1>Lease</h1><p>Rent: $4,000</p></html>"
+    text = convert(page.encode())["text"]
+    assert "$4,000" in text

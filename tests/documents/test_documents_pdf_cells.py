@@ -249,3 +249,37 @@ def test_long_line_of_an_annotation_deletes_its_text():
         canvas._addAnnotation(PDFDictionary(annotation))
 
     assert read_words(paint) == "[deleted: Parking $500]"
+
+
+def draw_cells(canvas, rows, x_positions):
+    for row_index, row in enumerate(rows):
+        for x, text in zip(x_positions, row, strict=True):
+            canvas.drawString(x, 700 - 18 * row_index, text)
+
+
+@pytest.mark.parametrize(
+    ("rows", "x_positions"),
+    [
+        (
+            [
+                ["Shop", "100", "", "110", "12"],
+                ["Yard", "", "21", "", "22"],
+                ["Barn", "300", "", "", "32"],
+            ],
+            [72, 150, 200, 250, 300],
+        ),
+        (
+            [
+                ["Date", "Details", "Credit", "Balance"],
+                ["11 Mar", "Wire", "301.00", ""],
+                ["12 Mar", "Check", "302.00", "9,100.00"],
+                ["13 Mar", "Wire", "303.00", ""],
+            ],
+            [72, 150, 250, 293],
+        ),
+    ],
+    ids=["amounts_in_the_first_row", "narrow_gap_in_alternate_rows"],
+)
+def test_values_of_sparse_rows_stay_in_their_columns(rows, x_positions):
+    text = convert(draw_pdf(lambda canvas: draw_cells(canvas, rows, x_positions)))["text"]
+    assert text.splitlines() == [f"| {' | '.join(row)} |" for row in rows]

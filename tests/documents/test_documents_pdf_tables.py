@@ -13,16 +13,9 @@ from documents.test_documents_pdf_layout import read_lines
 MEANING = ["the share of the costs that is allotted to the", "Premises by the Managing Agent;"]
 
 
-@pytest.mark.parametrize("producer", ["chromium", "libreoffice"])
-def test_tags_give_the_rows_columns_and_spans_of_a_table(tmp_path, producer):
+def export_tagged_pdf(tmp_path, producer, html):
     source_path, pdf_path = tmp_path / "table.html", tmp_path / "table.pdf"
-    source_path.write_text(
-        "<!DOCTYPE html><table width=100% cellpadding=0 cellspacing=0>"
-        "<tr><th>Site<th>Fee<th>Payer<th>Note"
-        "<tr><td rowspan=2>North<td align=right>$71<td>Acme<br>Holdings<td>"
-        "<tr><td><td>Beta<td>Due<br>Monday"
-        "<tr><td>South<td colspan=2>Waived<td>None</table>"
-    )
+    source_path.write_text(html)
     export_filter = 'pdf:writer_pdf_Export:{"UseTaggedPDF":{"type":"boolean","value":"true"}}'
     if producer == "chromium":
         command = ["chromium", "--headless", "--no-sandbox", "--disable-background-networking"]
@@ -32,9 +25,31 @@ def test_tags_give_the_rows_columns_and_spans_of_a_table(tmp_path, producer):
         command = ["soffice", f"-env:UserInstallation={(tmp_path / 'profile').as_uri()}"]
         command += ["--headless", "--convert-to", export_filter, "--outdir", tmp_path]
     subprocess.run([*command, source_path], check=True, capture_output=True, timeout=120)
+    return pdf_path.read_bytes()
+
+
+def test_labels_and_dates_in_the_lines_of_two_tagged_cells_stay_together(tmp_path):
+    html = (
+        "<!DOCTYPE html><table width=100%><tr><td>Invoice date:<br>Due date:"
+        "<td>April 1, 2027<br>May 1, 2027</table>"
+    )
+    text = convert(export_tagged_pdf(tmp_path, "libreoffice", html))["text"]
+    assert text == format_table([["Invoice date:", "April 1, 2027"], ["Due date:", "May 1, 2027"]])
+
+
+@pytest.mark.parametrize("producer", ["chromium", "libreoffice"])
+def test_tags_give_the_rows_columns_and_spans_of_a_table(tmp_path, producer):
+    html = (
+        "<!DOCTYPE html><table width=100% cellpadding=0 cellspacing=0>"
+        "<tr><th>Site<th>Fee<th>Payer<th>Note"
+        "<tr><td rowspan=2>North<td align=right>$71<td>Acme<br>Holdings<td>"
+        "<tr><td><td>Beta<td>Due<br>Monday"
+        "<tr><td>South<td colspan=2>Waived<td>None</table>"
+    )
     rows = [["Site", "Fee", "Payer", "Note"], ["North", "$71", "Acme Holdings", ""]]
     rows += [["North", "", "Beta", "Due Monday"], ["South", "Waived", "Waived", "None"]]
-    assert convert(pdf_path.read_bytes()) == {"text": format_table(rows), "warnings": []}
+    document = convert(export_tagged_pdf(tmp_path, producer, html))
+    assert document == {"text": format_table(rows), "warnings": []}
 
 
 def test_amounts_stay_with_their_labels_above_columns_of_notes():

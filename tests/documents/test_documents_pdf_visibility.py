@@ -7,6 +7,7 @@ from reportlab.lib.colors import toColor
 from reportlab.lib.utils import ImageReader
 from reportlab.pdfbase.pdfdoc import PDFArray, PDFDictionary, PDFName
 
+from documents.test_documents_cascade import measure_peak_memory
 from documents.test_documents_pdf_drawing import CLAUSE, read_words
 
 COVER_BOX = (98, 596, 34, 15)  # x, y, width and height around the amount.
@@ -120,15 +121,93 @@ def test_label_on_a_cover_does_not_expose_the_text_below():
 )
 def test_cover_on_a_scan_hides_the_words_of_its_ocr_layer(cover_name, is_in_scan):
     def draw_page(canvas, mode, has_cover):
-        for index, line in enumerate(CLAUSE * 5):
-            canvas.drawString(72, 760 - 14 * index, line, mode=mode)
-        draw_fee(canvas, mode)
+        draw_clauses_and_fee(canvas, mode)
         if has_cover:
             COVERS[cover_name](canvas)
 
     def paint(canvas):
-        scan = scan_first_page(draw_pdf(lambda paper: draw_page(paper, 0, is_in_scan)))
-        canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
+        draw_scan(canvas, lambda paper: draw_page(paper, 0, is_in_scan))
         draw_page(canvas, 3, not is_in_scan)
 
     assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee due"])
+
+
+def draw_clauses_and_fee(canvas, mode=0):
+    for index, line in enumerate(CLAUSE * 5):
+        canvas.drawString(72, 760 - 14 * index, line, mode=mode)
+    draw_fee(canvas, mode)
+
+
+def draw_scan(canvas, paint_paper):
+    canvas.drawImage(ImageReader(scan_first_page(draw_pdf(paint_paper))), 0, 0, 595, 842)
+
+
+def test_word_that_is_erased_in_a_scan_is_omitted_from_its_ocr_layer():
+    def paint(canvas):
+        draw_scan(canvas, lambda paper: (draw_clauses_and_fee(paper), draw_cover(paper, "white")))
+        draw_clauses_and_fee(canvas, mode=3)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee due"])
+
+
+def test_hatched_cover_hides_the_words_of_an_ocr_layer():
+    def paint(canvas):
+        draw_scan(canvas, draw_clauses_and_fee)
+        draw_clauses_and_fee(canvas, mode=3)
+        draw_cover(canvas, "white")
+        canvas.lines([(x, 596, x + 4, 611) for x in range(98, 128, 3)])
+
+    assert "876" not in read_words(paint)
+
+
+def test_scan_with_a_misaligned_ocr_layer_and_a_stamp_loses_no_word():
+    def paint(canvas):
+        draw_scan(canvas, draw_clauses_and_fee)
+        canvas.rect(400, 20, 100, 30)
+        canvas.translate(30, 0)
+        draw_clauses_and_fee(canvas, mode=3)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee 9,876 due"])
+
+
+def test_bold_text_over_an_image_of_itself_is_read_once():
+    sentence = "The Seller will pay William Hill in full."
+
+    def draw_sentence(canvas):
+        canvas.setFont("Helvetica-Bold", 14)
+        canvas.drawString(72, 600, sentence)
+
+    text = read_words(lambda canvas: (draw_scan(canvas, draw_sentence), draw_sentence(canvas)))
+    assert text == sentence
+
+
+@pytest.mark.parametrize("secret", ["7", "I", "William"])
+@pytest.mark.parametrize("corner_radius", [0, 2])
+def test_black_text_on_a_tight_black_box_is_omitted(secret, corner_radius):
+    def paint(canvas):
+        canvas.drawString(72, 700, "Fee")
+        for index in range(8):  # Each has another offset from the pixel grid.
+            x, y = 100 + index / 10, 600 - 30.1 * index
+            canvas.roundRect(x, y - 1, canvas.stringWidth(secret), 11, corner_radius, 0, 1)
+            canvas.drawString(x, y, secret)
+
+    assert read_words(paint) == "Fee"
+
+
+def test_pale_watermark_is_read():
+    def paint(canvas):
+        draw_fee(canvas)
+        canvas.setFillGray(0, alpha=0.05)
+        canvas.setFontSize(90)
+        canvas.drawString(100, 300, "VOID")
+
+    assert read_words(paint) == "Fee 9,876 due VOID"
+
+
+def test_path_with_many_subpaths_needs_under_twice_the_memory_of_separate_paths():
+    def measure_strokes(operators):
+        pdf_bytes = draw_pdf(lambda canvas: (draw_fee(canvas), canvas.addLiteral(operators)))
+        return measure_peak_memory(pdf_bytes)
+
+    baseline_memory = measure_strokes("50 50 m 70 60 l S\n" * 30_000)
+    assert measure_strokes("50 50 m 70 60 l\n" * 30_000 + "S") < 2 * baseline_memory

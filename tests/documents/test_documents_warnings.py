@@ -75,7 +75,8 @@ def test_warning_of_a_large_picture_without_text_names_the_picture():
     [
         ("Pay <font color=blue>Acme Holdings</font> within ten days.", False),
         ("<font color=gray>This page was printed from the portal.</font>", False),
-        ("<font color=red>Do not sign before you have read this.</font>", False),
+        ("<font color=red>Do not sign before you have read this.</font>", True),
+        ("Balance: <font color=red>$500</font>", True),
         ("<font color=red>Note:</font> the rent is due on Monday.", False),
         ("Balance: <font color=red>-$500</font>", False),
         ("<font color=gray>$500</font>", False),

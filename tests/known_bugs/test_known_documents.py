@@ -90,11 +90,3 @@ def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
     document = convert(export_with_libreoffice([path], "pdf")[0])
     assert "DRAFT" in document["text"] or "watermark" in str(document["warnings"])
     check_known_issue("DRAFT" in document["text"], document["text"])
-
-
-@mark_known_issue("an empty background declaration counts as no background")
-def test_white_text_on_a_saved_variable_background_is_read():
-    style = "p { color: rgb(255, 255, 255); background-image: ; background-color: ; }"
-    page = f"<!DOCTYPE html><html><style>{style}</style><h1>Lease</h1><p>Rent: $4,000</p></html>"
-    text = convert(page.encode())["text"]
-    check_known_issue("$4,000" in text, text)

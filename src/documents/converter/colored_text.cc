@@ -24,6 +24,13 @@ bool IsSentence(std::string_view text) {
          std::string_view(".;,").contains(text.back());
 }
 
+// A spreadsheet's number format can show a negative amount only by its color.
+bool IsUnsignedNumber(std::string_view text) {
+  return text.find_first_of("0123456789") != std::string_view::npos &&
+         text.find_first_of("-(/") == std::string_view::npos && !text.contains("−") &&
+         std::ranges::none_of(text, [](unsigned char code) { return std::isalpha(code); });
+}
+
 bool HasLowerCase(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char code) { return std::islower(code); });
 }
@@ -102,7 +109,6 @@ bool HasUnexplainedColor(std::span<const ColoredText> texts) {
         std::ranges::any_of(run.text, [](unsigned char code) { return std::isalnum(code); });
     if (!has_word || IsAddress(run.text) || run.text.ends_with(':')) run.color = TextColor::kPlain;
   }
-  bool has_red_sentence = false, has_inserted_sentence = false;
   for (size_t index = 1; index + 1 < runs.size(); ++index) {
     const ColoredText &previous = runs[index - 1], &run = runs[index], &next = runs[index + 1];
     const bool is_red = run.color == TextColor::kRed;
@@ -112,12 +118,11 @@ bool HasUnexplainedColor(std::span<const ColoredText> texts) {
                                !std::string_view(":.").contains(previous.text.back());
     const bool precedes_prose =
         next.continues_line && HasLowerCase(next.text) && !run.text.ends_with('.');
-    if (is_replaced || (is_red && (follows_prose || precedes_prose))) return true;
-    if (run.color == TextColor::kPlain || !IsSentence(run.text)) continue;
-    has_red_sentence |= is_red;
-    has_inserted_sentence |= run.color == TextColor::kOtherHue;
+    if (is_replaced || (is_red && (follows_prose || precedes_prose || IsSentence(run.text) ||
+                                   IsUnsignedNumber(run.text))))
+      return true;
   }
-  return has_red_sentence && has_inserted_sentence;
+  return false;
 }
 
 ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {

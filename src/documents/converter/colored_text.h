@@ -28,7 +28,7 @@ struct ColoredText {
 };
 
 // Returns whether `texts` have the colors of a redline: red words within a sentence, red or gray
-// text directly before another hue, or both a red sentence and one of another hue. The caller
+// text directly before another hue, a red sentence, or a red number without a sign. The caller
 // passes links and marked changes as plain.
 bool HasUnexplainedColor(std::span<const ColoredText> texts);
 

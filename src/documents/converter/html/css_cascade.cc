@@ -71,9 +71,11 @@ std::vector<CssDeclaration> ParseDeclarations(std::string_view block) {
     const size_t priority_index = FindCssDelimiter(value, "!");
     const bool is_important = priority_index < value.size();
     value = TrimWhiteSpace(value.substr(0, priority_index));
-    if (value.empty()) continue;
     // The name of a custom property is case-sensitive.
     const std::string_view name = TrimWhiteSpace(text.substr(0, text.find(':')));
+    // Chromium saves a partly overridden `background: var(--name)` as empty longhands.
+    if (value.empty() && name == "background-image") value = "url(unknown)";
+    if (value.empty()) continue;
     AppendLonghands(
         declarations,
         {name.starts_with("--") ? std::string(name) : ConvertToLowerCase(name),

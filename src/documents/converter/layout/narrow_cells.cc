@@ -4,12 +4,13 @@
 #include <cmath>
 #include <utility>
 
-#include "documents/converter/layout/text_rows.h"
+#include "documents/converter/layout/table_cells.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr double kAlignmentTolerance = 1, kMaxRowPitchEm = 3;
+constexpr double kMinNumberGapEm = 0.35;  // A thousands separator is narrower.
 
 using Phrase = std::span<const Word>;
 
@@ -136,14 +137,20 @@ void MarkNarrowCells(std::vector<Word>& words, bool has_long_text_objects) {
     words[right.draw_index].starts_cell |=
         !follows_label && GetGapEm(left, right) < 1 && !AreInSameCell(left, right);
   };
+  const bool can_text_objects_be_cells = has_long_text_objects && HasTypedSpaces(words);
   for (const TextRow& row : rows) {
     for (size_t index = 1; index < row.size(); ++index) {
-      if (AreInDifferentCells(row[index - 1], row[index]) &&
-          CanSeparateCells(row[index - 1], row[index]))
+      const Word &left = row[index - 1], &right = row[index];
+      const bool are_separate_numbers = can_text_objects_be_cells && !HasWordSpaceAfter(left) &&
+                                        left.text_object_index != right.text_object_index &&
+                                        GetGapEm(left, right) >= kMinNumberGapEm &&
+                                        IsNumber({&left, 1}) && IsNumber({&right, 1});
+      if ((AreInDifferentCells(left, right) || are_separate_numbers) &&
+          CanSeparateCells(left, right))
         mark_word(row, index);
     }
   }
-  if (!has_long_text_objects || !HasTypedSpaces(words)) return;
+  if (!can_text_objects_be_cells) return;
   // Two aligned rows establish the gutters of the rows around them, which can have empty cells.
   const auto mark_rows = [&](size_t row_index, int step, size_t end_index,
                              std::vector<Rectangle>& gutters) {

@@ -1,6 +1,7 @@
 #include "documents/converter/layout/table_columns.h"
 
 #include <functional>
+#include <regex>
 
 #include "documents/converter/layout/paragraphs.h"
 
@@ -20,12 +21,22 @@ Rectangle GetInnerBounds(const Cell& cell) {
   return {box.left + inset, box.top, box.right - inset, box.bottom};
 }
 
+// The first row has values if the headings are on an earlier page, or are not part of the table.
+bool CanBeHeading(const Cell& cell) {
+  static const std::regex kAmount(R"((?!(19|20)\d\d$)\D*\d+([,. ]\d{3})*([,.]\d\d?)?\D*)");
+  constexpr size_t kMaxAmountBytes = 32;
+  const std::string text = FormatCell(cell);
+  return !IsNumber(cell[0]) || text.size() > kMaxAmountBytes || !std::regex_match(text, kAmount);
+}
+
 // The narrowest cells define the columns, so that a wider one can span several.
 std::vector<Column> GroupCells(std::span<const CellRow> rows) {
   std::vector<Column> cells, columns;
   for (const CellRow& row : rows) {
-    for (const Cell& cell : row)
-      cells.push_back({GetInnerBounds(cell), &row == rows.data(), &row != rows.data()});
+    for (const Cell& cell : row) {
+      const bool is_first_row = &row == rows.data();
+      cells.push_back({GetInnerBounds(cell), is_first_row, !is_first_row || !CanBeHeading(cell)});
+    }
   }
   std::ranges::stable_sort(cells, {}, [](const Column& cell) { return cell.box.GetWidth(); });
   for (const Column& cell : cells) {

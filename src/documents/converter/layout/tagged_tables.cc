@@ -77,6 +77,16 @@ std::vector<Rectangle> FindColumnsWithoutSpans(std::span<const TaggedRow* const>
   return AssignColumns(rows).columns;
 }
 
+// Labels and their values can be typed as the lines of two cells.
+bool HasSeveralRows(const CellRow& row) {
+  return std::ranges::any_of(row, [&](const Cell& cell) {
+    return std::ranges::any_of(row, [&](const Cell& other) {
+      return &other != &cell && other.size() > 1 && !IsWrappedParagraph(other) &&
+             (HasSeveralValues(cell) || (cell.size() == other.size() && CanBeList(cell)));
+    });
+  });
+}
+
 void FormatTaggedTable(std::span<const TaggedRow* const> tags, const CellsById& cells,
                        std::vector<Word>& words) {
   std::map<long, std::pair<const TaggedRow*, CellRow>> rows_by_top;
@@ -97,10 +107,9 @@ void FormatTaggedTable(std::span<const TaggedRow* const> tags, const CellsById& 
     }
     if (row.empty()) continue;
     column_count = std::max(column_count, span_sum);
-    // Labels and amounts can be typed as the lines of two cells, and rows can lie side by side.
-    const bool has_several_rows = std::ranges::any_of(row, HasSeveralValues) &&
-                                  std::ranges::count(row, 1U, &Cell::size) + 1 < std::ssize(row);
-    if (has_several_rows || !rows_by_top.try_emplace(std::lround(top), tag, std::move(row)).second)
+    // Rows can lie side by side.
+    if (HasSeveralRows(row) ||
+        !rows_by_top.try_emplace(std::lround(top), tag, std::move(row)).second)
       return;
   }
   const auto is_in_table = [&](const Word& word) { return cell_ids.contains(word.table_cell_id); };

@@ -119,7 +119,7 @@ class DrawingRecorder : public OutputDev {
   PdfDrawing TakeDrawing(PDFDoc& pdf, int page_number) {
     if (glyphs_.GetGlyphCount() > 0) {
       PageGlyphs page = glyphs_.TakeGlyphs();
-      const PageRendering rendering(pdf, page_number, page.probes);
+      const PageRendering rendering(pdf, page_number, page.probes, drawing_.has_paint_after_image);
       AddVisibleGlyphs(std::move(page), rendering, drawing_);
       MarkStruckGlyphs(drawing_, page_lines_.lines, rendering);
     }
@@ -134,7 +134,6 @@ class DrawingRecorder : public OutputDev {
                                  .GetUnion(TransformPoint(state, 1, 1))
                                  .GetUnion(TransformPoint(state, 0, 1))
                                  .GetUnion(TransformPoint(state, 1, 0));
-    drawing_.has_paint_after_image |= !drawing_.images.empty();
     drawing_.images.emplace_back(reference && reference->isRef() ? reference->getRefNum() : -1,
                                  bounds.GetIntersection(clip_box));
   }

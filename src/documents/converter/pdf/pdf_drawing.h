@@ -54,7 +54,7 @@ struct PdfDrawing {
   std::set<int> unmapped_font_ids;  // Fonts without usable Unicode values. `glyphs` omits them.
   int outline_segment_count = 0;    // Curves of filled paths, as in text converted to outlines.
   bool has_hidden_text = false;
-  bool has_paint_after_image = false;  // It can cover a part of a scan.
+  bool has_paint_after_image = false;  // A path or an annotation can cover a part of a scan.
   bool has_drawn_lettering = false;    // One large path has several shapes, as a watermark has.
   bool has_unread_icon = false;        // A small path in a line of text is not read as a character.
   bool has_ambiguous_line = false;     // A line crosses glyphs that are not marked as deleted.

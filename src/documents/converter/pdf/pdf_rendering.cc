@@ -22,6 +22,9 @@ constexpr double kPixelsPerInch = 96;
 constexpr double kMaxPixelCount = 8e6, kMaxSidePixelCount = 20'000;
 constexpr int kChannelCount = 3;
 constexpr int kMinContrast = 15;  // Of 255, in any channel.
+// A large glyph, as in a watermark, is legible with less contrast.
+constexpr int kMinLargeGlyphContrast = 5;
+constexpr double kMinLargeFontSize = 30;
 // The sample points of a probe. The first and the last are its edges.
 constexpr std::array kSampleAdvanceShares = {0.2, 0.5, 0.8};
 constexpr std::array kSampleHeightsEm = {0.05, 0.2, 0.35, 0.5, 0.65};
@@ -39,9 +42,9 @@ const uint8_t* GetPixel(SplashBitmap& bitmap, double x, double y) {
          ptrdiff_t{kChannelCount} * ClampPixelIndex(x, bitmap.getWidth());
 }
 
-bool HaveContrast(const uint8_t* first, const uint8_t* second) {
+bool HaveContrast(const uint8_t* first, const uint8_t* second, int min_contrast = kMinContrast) {
   return !std::equal(first, first + kChannelCount, second,
-                     [](int left, int right) { return std::abs(left - right) < kMinContrast; });
+                     [&](int left, int right) { return std::abs(left - right) < min_contrast; });
 }
 
 // Returns a layer index for each of `probes`, such that probes of one layer do not overlap. A
@@ -83,11 +86,28 @@ void AppendQuadrilateral(SplashPath& path, const GlyphFrame& frame,
   path.close();
 }
 
+void AppendSubpath(GfxState& state, const GfxSubpath& subpath) {
+  state.moveTo(subpath.getX(0), subpath.getY(0));
+  for (int index = 1; index < subpath.getNumPoints(); ++index) {
+    if (subpath.getCurve(index)) {
+      state.curveTo(subpath.getX(index), subpath.getY(index), subpath.getX(index + 1),
+                    subpath.getY(index + 1), subpath.getX(index + 2), subpath.getY(index + 2));
+      index += 2;
+    } else {
+      state.lineTo(subpath.getX(index), subpath.getY(index));
+    }
+  }
+  if (subpath.isClosed()) state.closePath();
+}
+
+// The objects that are filled with magenta, which shows where nothing covers them.
+enum class MarkedObjects : uint8_t { kNone, kProbes, kImages };
+
 // Renders a page with the probes of one layer in place of its text.
 class ProbeRenderer : public SplashOutputDev {
  public:
-  explicit ProbeRenderer(SplashColorPtr paper_color)
-      : SplashOutputDev(splashModeRGB8, 1, false, paper_color) {}
+  ProbeRenderer(SplashColorPtr paper_color, bool marks_probes)
+      : SplashOutputDev(splashModeRGB8, 1, false, paper_color), marks_probes_(marks_probes) {}
 
   // Call this for every glyph of the page, in the order of drawing.
   void AddProbe(const GlyphProbe& probe, bool is_rendered) {
@@ -115,7 +135,11 @@ class ProbeRenderer : public SplashOutputDev {
     const auto fill_quadrilateral = [&](auto... extents) {
       SplashPath path;
       AppendQuadrilateral(path, probe->user_frame, extents...);
-      rasterizer.fill(&path, false);
+      if (marks_probes_ && probe->role == GlyphProbe::Role::kText) {
+        FillWithMagenta(path);
+      } else {
+        rasterizer.fill(&path, false);
+      }
     };
     const int mode = state->getRender() % kFirstClipMode;
     if (probe->role == GlyphProbe::Role::kBackground) fill_quadrilateral(-0.2, 0.8, 0.0);
@@ -132,15 +156,84 @@ class ProbeRenderer : public SplashOutputDev {
     rasterizer.setVectorAntialias(has_antialiasing);
   }
 
+  // Splash needs over 3 KB for each subpath of a stroke, so a large path is stroked in batches.
+  void stroke(GfxState* state) override {
+    constexpr int kBatchSubpathCount = 1000;
+    if (state->getPath()->getNumSubpaths() <= kBatchSubpathCount) {
+      SplashOutputDev::stroke(state);
+      return;
+    }
+    const std::unique_ptr<const GfxPath> path(state->getPath()->copy());
+    state->clearPath();
+    for (int index = 0; index < path->getNumSubpaths(); ++index) {
+      AppendSubpath(*state, *path->getSubpath(index));
+      if ((index + 1) % kBatchSubpathCount != 0 && index + 1 < path->getNumSubpaths()) continue;
+      SplashOutputDev::stroke(state);
+      state->clearPath();
+    }
+    state->setPath(path->copy());  // It can also be a clip path.
+  }
+
   void endTextObject(GfxState*) override {
     if (clip_path_) getSplash()->clipToPath(clip_path_.get(), false);
     clip_path_.reset();
   }
 
+ protected:
+  void FillWithMagenta(SplashPath& path) {
+    SplashColor magenta = {255, 0, 255};
+    getSplash()->saveState();
+    getSplash()->setFillPattern(new SplashSolidColor(magenta));
+    getSplash()->fill(&path, false);
+    getSplash()->restoreState();
+  }
+
  private:
+  bool marks_probes_;
   // A counter would not identify a glyph, because Splash draws the cell of a pattern only once.
   std::multimap<GlyphProbe::Key, const GlyphProbe*> probes_by_key_;
   std::unique_ptr<SplashPath> clip_path_;
+};
+
+// Renders a page with a magenta rectangle in place of each image.
+class ImageAreaRenderer : public ProbeRenderer {
+ public:
+  explicit ImageAreaRenderer(SplashColorPtr paper_color) : ProbeRenderer(paper_color, false) {}
+
+  // The methods of OutputDev skip the data of an inline image.
+  void drawImageMask(GfxState* state, Object* reference, Stream* stream, int width, int height,
+                     bool inverts, bool interpolates, bool is_inline) override {
+    FillImageArea();
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call)
+    OutputDev::drawImageMask(state, reference, stream, width, height, inverts, interpolates,
+                             is_inline);
+  }
+
+  void drawImage(GfxState* state, Object* reference, Stream* stream, int width, int height,
+                 GfxImageColorMap* colors, bool interpolates, const int* mask_colors,
+                 bool is_inline) override {
+    FillImageArea();
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call)
+    OutputDev::drawImage(state, reference, stream, width, height, colors, interpolates, mask_colors,
+                         is_inline);
+  }
+
+  void drawMaskedImage(GfxState*, Object*, Stream*, int, int, GfxImageColorMap*, bool, Stream*, int,
+                       int, bool, bool) override {
+    FillImageArea();
+  }
+
+  void drawSoftMaskedImage(GfxState*, Object*, Stream*, int, int, GfxImageColorMap*, bool, Stream*,
+                           int, int, GfxImageColorMap*, bool) override {
+    FillImageArea();
+  }
+
+ private:
+  void FillImageArea() {
+    SplashPath unit_square;
+    AppendQuadrilateral(unit_square, {.advance_x = 1, .em_y = 1}, 0, 1, 0);
+    FillWithMagenta(unit_square);
+  }
 };
 
 }  // namespace
@@ -154,48 +247,97 @@ Rectangle GlyphFrame::GetProbeBounds() const {
       .GetUnion(GetPoint(right, top));
 }
 
-PageRendering::PageRendering(PDFDoc& pdf, int page_number, std::span<const GlyphProbe> probes)
+PageRendering::PageRendering(PDFDoc& pdf, int page_number, std::span<const GlyphProbe> probes,
+                             bool has_paint_after_image)
     : is_probe_visible_(probes.size(), true) {
   const double width = pdf.getPageCropWidth(page_number),
                height = pdf.getPageCropHeight(page_number);
   pixels_per_point_ =
       std::min({kPixelsPerInch / kPointsPerInch, std::sqrt(kMaxPixelCount / (width * height)),
                 kMaxSidePixelCount / std::max(width, height)});
-  const auto render_page = [&](const auto& is_in_layer) {
+  const auto render_page = [&](const auto& is_in_layer, MarkedObjects marked_objects) {
     SplashColor white = {255, 255, 255};
-    ProbeRenderer renderer(white);
+    const std::unique_ptr<ProbeRenderer> renderer =
+        marked_objects == MarkedObjects::kImages
+            ? std::make_unique<ImageAreaRenderer>(white)
+            : std::make_unique<ProbeRenderer>(white, marked_objects == MarkedObjects::kProbes);
     for (size_t index = 0; index < probes.size(); ++index) {
-      renderer.AddProbe(probes[index],
-                        probes[index].role == GlyphProbe::Role::kBackground || is_in_layer(index));
+      const GlyphProbe::Role role = probes[index].role;
+      renderer->AddProbe(probes[index],
+                         role == GlyphProbe::Role::kBackground ||
+                             (role == GlyphProbe::Role::kText && is_in_layer(index)));
     }
-    renderer.startDoc(&pdf);
+    renderer->startDoc(&pdf);
     const double resolution = pixels_per_point_ * kPointsPerInch;
-    pdf.displayPage(&renderer, page_number, resolution, resolution, /*rotate=*/0,
+    pdf.displayPage(renderer.get(), page_number, resolution, resolution, /*rotate=*/0,
                     /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
                     ShouldRenderAnnotation);
-    return std::unique_ptr<SplashBitmap>(renderer.takeBitmap());
+    return std::unique_ptr<SplashBitmap>(renderer->takeBitmap());
   };
-  background_ = render_page([](size_t) { return false; });
+  background_ = render_page([](size_t) { return false; }, MarkedObjects::kNone);
   const int column_count = background_->getWidth(), row_count = background_->getHeight();
-  const std::vector<int> layer_indexes =
-      AssignLayers(probes, pixels_per_point_, column_count, row_count);
-  for (int layer_index = 0; std::ranges::count(layer_indexes, layer_index) > 0; ++layer_index) {
-    const auto is_in_layer = [&](size_t index) { return layer_indexes[index] == layer_index; };
-    const std::unique_ptr<SplashBitmap> bitmap = render_page(is_in_layer);
+  const auto update_visibility = [&](const auto& is_in_layer, MarkedObjects marked_objects) {
+    std::unique_ptr<SplashBitmap> bitmap;
     for (size_t index = 0; index < probes.size(); ++index) {
       if (!is_in_layer(index)) continue;
+      if (!bitmap) bitmap = render_page(is_in_layer, marked_objects);
+      const GlyphFrame& frame = probes[index].page_frame;
+      const int min_contrast = std::hypot(frame.em_x, frame.em_y) >= kMinLargeFontSize
+                                   ? kMinLargeGlyphContrast
+                                   : kMinContrast;
       int visible_count = 0;
       for (const double advance_share : kSampleAdvanceShares) {
         for (const double height_em : kSampleHeightsEm) {
-          const Rectangle point = probes[index].page_frame.GetPoint(advance_share, height_em);
+          const Rectangle point = frame.GetPoint(advance_share, height_em);
           const double x = point.left * pixels_per_point_, y = point.top * pixels_per_point_;
-          visible_count += x >= 0 && x < column_count && y >= 0 && y < row_count &&
-                           HaveContrast(GetPixel(*bitmap, x, y), GetPixel(*background_, x, y));
+          visible_count +=
+              x >= 0 && x < column_count && y >= 0 && y < row_count &&
+              HaveContrast(GetPixel(*bitmap, x, y), GetPixel(*background_, x, y), min_contrast);
         }
       }
       is_probe_visible_[index] = visible_count >= kMinVisibleSampleCount;
     }
+  };
+  const std::vector<int> layer_indexes =
+      AssignLayers(probes, pixels_per_point_, column_count, row_count);
+  for (int layer_index = 0; std::ranges::count(layer_indexes, layer_index) > 0; ++layer_index) {
+    const auto is_in_layer = [&](size_t index) { return layer_indexes[index] == layer_index; };
+    update_visibility(is_in_layer, MarkedObjects::kNone);
+    // A glyph over an image of itself changes few pixels, although it is legible.
+    const auto can_be_on_own_image = [&](size_t index) {
+      const GlyphFrame& frame = probes[index].page_frame;
+      if (!is_in_layer(index) || is_probe_visible_[index] || !HasGlyphLikeBackground(frame))
+        return false;
+      // A box behind one narrow glyph resembles a stem, so a neighbor must be on an image too.
+      const auto neighbors = probes.first(std::min(index + 3, probes.size()))
+                                 .subspan(index - std::min<size_t>(index, 2));
+      return std::ranges::any_of(neighbors, [&](const GlyphProbe& neighbor) {
+        const GlyphFrame& other = neighbor.page_frame;
+        return &other != &frame && HasGlyphLikeBackground(other) &&
+               std::hypot(other.x - frame.x, other.y - frame.y) <
+                   std::hypot(frame.em_x, frame.em_y);
+      });
+    };
+    update_visibility(can_be_on_own_image, MarkedObjects::kProbes);
   }
+  if (!has_paint_after_image) return;
+  update_visibility(
+      [&](size_t index) { return probes[index].role == GlyphProbe::Role::kUnpainted; },
+      MarkedObjects::kImages);
+}
+
+// Returns whether the color changes along both the left and the right half of the glyph. The edge
+// of a box changes it in at most one.
+bool PageRendering::HasGlyphLikeBackground(const GlyphFrame& frame) const {
+  constexpr double kMaxNarrowAdvanceEm = 0.4;
+  const bool is_narrow = std::hypot(frame.advance_x, frame.advance_y) <
+                         kMaxNarrowAdvanceEm * std::hypot(frame.em_x, frame.em_y);
+  const double margin_share = is_narrow ? 0 : kSampleAdvanceShares.front();
+  return std::ranges::any_of(kSampleHeightsEm, [&](double height_em) {
+    const Rectangle center = frame.GetPoint(0.5, height_em);
+    return !HasUniformColor(center.GetUnion(frame.GetPoint(margin_share, height_em))) &&
+           !HasUniformColor(center.GetUnion(frame.GetPoint(1 - margin_share, height_em)));
+  });
 }
 
 PageRendering::~PageRendering() = default;

@@ -39,10 +39,13 @@ struct GlyphProbe {
 class PageRendering {
  public:
   // Renders the page once without text, and once for each set of `probes` that do not overlap.
-  PageRendering(PDFDoc& pdf, int page_number, std::span<const GlyphProbe> probes);
+  // `has_paint_after_image` adds a rendering for the probes with Role::kUnpainted.
+  PageRendering(PDFDoc& pdf, int page_number, std::span<const GlyphProbe> probes,
+                bool has_paint_after_image);
   ~PageRendering();
 
-  // Returns false if the probe has Role::kText and leaves most of its pixels unchanged.
+  // Returns false if the probe has Role::kText and leaves most of its pixels unchanged, or has
+  // Role::kUnpainted and a path or an annotation covers the image at its position.
   bool IsProbeVisible(size_t probe_index) const { return is_probe_visible_[probe_index]; }
 
   // Both describe the rendering without text. `area` is in points.
@@ -50,6 +53,8 @@ class PageRendering {
   bool HasDarkCenter(const Rectangle& area) const;
 
  private:
+  bool HasGlyphLikeBackground(const GlyphFrame& frame) const;
+
   double pixels_per_point_;
   std::unique_ptr<SplashBitmap> background_;
   std::vector<bool> is_probe_visible_;

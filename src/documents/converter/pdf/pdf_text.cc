@@ -63,6 +63,10 @@ class PageReader {
     for (int number = 1; number <= std::ssize(workers_); ++number) StartPage(number);
   }
 
+  void WaitForPage(int page_number, std::chrono::steady_clock::time_point deadline) const {
+    workers_[page_number % workers_.size()].page.wait_until(deadline);
+  }
+
   // `page_number` counts up from 1.
   PdfPage TakePage(int page_number) {
     PdfPage page = workers_[page_number % workers_.size()].page.get();
@@ -189,6 +193,12 @@ void MergeRecognizedText(std::vector<PageContent>& contents, OcrPage recognized)
   const bool has_upright_text =
       !contents.empty() && contents[0].page_box.left == 0 && contents[0].page_box.top == 0;
   if (has_upright_text && !recognized.is_rotated) {
+    // Real text can lie over an image of itself.
+    std::erase_if(content.words, [&](const Word& word) {
+      return std::ranges::any_of(contents[0].words, [&](const Word& real_word) {
+        return real_word.box.ContainsCenter(word.box) && real_word.text == word.text;
+      });
+    });
     std::ranges::move(content.words, std::back_inserter(contents[0].words));
     std::ranges::move(content.rules, std::back_inserter(contents[0].rules));
   } else {
@@ -254,22 +264,22 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
   std::set<int> seen_image_ids, seen_outline_sizes;
   PageReader reader(bytes, pdf->getNumPages());
   const auto start_time = std::chrono::steady_clock::now();
-  std::chrono::nanoseconds next_report_time = kProgressInterval;
+  auto next_report_time = start_time + kProgressInterval;
   for (int number = 1; number <= pdf->getNumPages(); ++number) {
     const auto add_warning = [&](const std::string& sentence) {
       page_numbers_by_warning[sentence].push_back(number);
     };
+    reader.WaitForPage(number, next_report_time);
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
+      ReportPageProgress({number - 1, pdf->getNumPages()});
+      next_report_time = now + kProgressInterval;
+    }
     const auto [drawing, is_damaged] = reader.TakePage(number);
-    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-    if (elapsed_time > kRenderingTimeout) {
+    if (std::chrono::steady_clock::now() - start_time > kRenderingTimeout) {
       return MakeError(
           ErrorCode::kLimitExceeded,
           "Rendering the PDF takes more than {} s. Split it into files of fewer than {} pages.",
           kRenderingTimeout.count(), number);
-    }
-    if (elapsed_time > next_report_time) {
-      ReportPageProgress({number, pdf->getNumPages()});
-      next_report_time = elapsed_time + kProgressInterval;
     }
     if (is_damaged)
       add_warning("These pages are damaged, so answers may not cover all of their text");

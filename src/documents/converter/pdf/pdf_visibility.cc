@@ -34,39 +34,57 @@ bool HasOcrLayer(std::span<const PaintedGlyph> glyphs, const PdfDrawing& drawing
   return glyph_count >= kMinOcrLayerGlyphCount && line_positions.size() >= kMinOcrLayerLineCount;
 }
 
+bool IsNarrow(const PdfGlyph& glyph) {
+  return glyph.advance <= std::max(kMaxRuleThickness + 1, 0.35 * glyph.font_size);
+}
+
 bool AreAdjacent(const PdfGlyph& left, const PdfGlyph& right) {
   return left.text != U" " && right.text != U" " &&
          std::hypot(right.x - left.x, right.y - left.y) < left.advance + 0.15 * left.font_size;
 }
 
-// An OCR layer paints nothing, so its words count as visible unless an area of one color has
-// replaced them in the scan. Its glyph positions are approximate, so one glyph is no evidence.
-void MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
+// An OCR layer paints nothing, so its words count as visible unless a paint or a dark area covers
+// them. Its glyph positions are approximate, so one glyph is no evidence. Returns false, and leaves
+// `is_visible` unchanged, if a word is on blank paper: only a new OCR can tell whether the word was
+// erased or the layer is misaligned.
+bool MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
                          const PdfDrawing& drawing, std::vector<bool>& is_visible) {
   constexpr size_t kMinCoveredRunLength = 3;
   const std::vector<PaintedGlyph>& glyphs = page.glyphs;
+  std::vector<bool> result = is_visible;
   for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
     if (!IsOcrLayerGlyph(glyphs[begin], drawing)) continue;
     while (end < glyphs.size() && IsOcrLayerGlyph(glyphs[end], drawing) &&
            AreAdjacent(glyphs[end - 1].glyph, glyphs[end].glyph)) {
       ++end;
     }
-    int covered_balance = 0;  // Covered letters and digits minus the others.
+    // These count letters and digits.
+    size_t letter_count = 0, covered_count = 0, blank_run_length = 0;
     for (size_t index = begin, run_length = 0; index < end; ++index) {
-      const Rectangle box = page.probes[glyphs[index].probe_begin].page_frame.GetProbeBounds();
-      // Blank paper without a paint over it shows only that the layer is misaligned.
-      const bool is_covered = rendering.HasUniformColor(box) &&
-                              (drawing.has_paint_after_image || rendering.HasDarkCenter(box));
-      if (u_isalnum(static_cast<UChar32>(glyphs[index].glyph.text[0])))
-        covered_balance += is_covered ? 1 : -1;
-      is_visible[index] = true;
+      const size_t probe_index = glyphs[index].probe_begin;
+      const Rectangle box = page.probes[probe_index].page_frame.GetProbeBounds();
+      const bool is_uniform = rendering.HasUniformColor(box);
+      const bool is_covered =
+          !rendering.IsProbeVisible(probe_index) || (is_uniform && rendering.HasDarkCenter(box));
+      if (u_isalnum(static_cast<UChar32>(glyphs[index].glyph.text[0]))) {
+        ++letter_count;
+        covered_count += is_covered;
+        blank_run_length = is_uniform && !is_covered ? blank_run_length + 1 : 0;
+        if (blank_run_length >= kMinCoveredRunLength) return false;
+      }
+      result[index] = true;
       run_length = is_covered ? run_length + 1 : 0;
       if (run_length >= kMinCoveredRunLength)
-        std::fill_n(is_visible.begin() + index + 1 - kMinCoveredRunLength, kMinCoveredRunLength,
-                    false);
+        std::fill_n(result.begin() + index + 1 - kMinCoveredRunLength, kMinCoveredRunLength, false);
     }
-    if (covered_balance > 0) std::fill(is_visible.begin() + begin, is_visible.begin() + end, false);
+    const bool is_evidence =
+        letter_count > 1 || (letter_count == 1 && !IsNarrow(glyphs[begin].glyph));
+    if (is_evidence && blank_run_length == letter_count) return false;
+    if (2 * covered_count > letter_count)
+      std::fill(result.begin() + begin, result.begin() + end, false);
   }
+  is_visible = std::move(result);
+  return true;
 }
 
 }  // namespace
@@ -85,17 +103,15 @@ void AddVisibleGlyphs(PageGlyphs page, const PageRendering& rendering, PdfDrawin
   };
   std::vector<bool> is_visible(glyphs.size());
   for (size_t index = 0; index < glyphs.size(); ++index) {
-    // A rule that crosses a word, or a picture of the same word, can fill the whole probe of a
-    // narrow glyph.
+    // A rule that crosses a word can fill the whole probe of a narrow glyph.
     const PdfGlyph& glyph = glyphs[index].glyph;
-    const bool is_narrow = glyph.advance <= std::max(kMaxRuleThickness + 1, 0.35 * glyph.font_size);
-    is_visible[index] = is_rendered(index) || (is_painted(index) && is_narrow &&
+    is_visible[index] = is_rendered(index) || (is_painted(index) && IsNarrow(glyph) &&
                                                is_rendered(index - 1) && is_rendered(index + 1) &&
                                                (AreAdjacent(glyphs[index - 1].glyph, glyph) ||
                                                 AreAdjacent(glyph, glyphs[index + 1].glyph)));
   }
-  drawing.has_ocr_layer = HasOcrLayer(glyphs, drawing);
-  if (drawing.has_ocr_layer) MarkVisibleOcrWords(page, rendering, drawing, is_visible);
+  drawing.has_ocr_layer =
+      HasOcrLayer(glyphs, drawing) && MarkVisibleOcrWords(page, rendering, drawing, is_visible);
   for (size_t index = 0; index < glyphs.size(); ++index) {
     PdfGlyph& glyph = glyphs[index].glyph;
     if (drawing.unmapped_font_ids.contains(glyph.font_id)) continue;

@@ -37,5 +37,6 @@ An ID alone would let anybody stop a node, so the new cluster proves a token of 
 
 - A store that could not be loaded also "caught up", with a disk ID that it had never saved. That was harmless before. Now it started an epoch, and its cluster of three lost its lease. An existing unit test found it.
 - With the sender's disk ID in every message, 32 idle nodes sent 3,034 bytes a second each, over the test's limit of 3,000. The ID and the member lists now go only to a peer that has not shown the same epoch.
+- The planted bug "emptied disk votes at once" depended on a rare seed: 400 seeds now reported it 6 times, but never as a missed deletion. A procedure now builds that case directly.
 
 The version offset is still read: released stores have records whose setting version includes it, and a restore writes it once.

@@ -1,6 +1,7 @@
 #include "simulator/operator_procedures.h"
 
 #include <algorithm>
+#include <span>
 
 #include "cluster/catalog/offline_changes.h"
 
@@ -129,6 +130,23 @@ void RunMove(Environment& environment, SimulatedCluster& cluster, const HistoryC
   CheckRunningNodes(environment, cluster, checker);
 }
 
+void RunEmptyDiskBesideStaleNodes(Environment& environment, SimulatedCluster& cluster,
+                                  const HistoryChecker& checker) {
+  const std::vector<int> nodes = cluster.ListRunningNodes();
+  const std::span stale_nodes = std::span(nodes).last((nodes.size() - 1) / 2);
+  for (const int node : stale_nodes) cluster.Crash(node, /*is_silent=*/false);
+  environment.RunFor(7s);
+  for (const int node : cluster.ListRunningNodes()) cluster.Crash(node, /*is_silent=*/false);
+  cluster.ReplaceDisk(0);
+  cluster.Start(0);
+  for (const int node : stale_nodes) cluster.Start(node);
+  environment.RunFor(6s);
+  for (const int node : nodes) {
+    if (!cluster.GetNode(node).process) cluster.Start(node);
+  }
+  CheckRunningNodes(environment, cluster, checker);
+}
+
 bool HasEntry(const SimulatedNode& node, const std::string& key) {
   return !node.core->ListRegistryEntries(key).empty();
 }
@@ -184,6 +202,8 @@ void RunProcedure(std::string_view fault_name, Environment& environment, Simulat
   const std::string_view name = fault_name.substr(kProcedurePrefix.size());
   if (name == "rolling backup") return RunRollingBackup(environment, cluster, checker);
   if (name == "removals") return RunRemovals(environment, cluster, checker);
+  if (name == "empty disk beside stale nodes")
+    return RunEmptyDiskBesideStaleNodes(environment, cluster, checker);
   if (name == "move") return RunMove(environment, cluster, checker);
   if (fault_name == kSurvivorProcedure) return RunCopiesWithSurvivor(environment, cluster, checker);
   environment.ReportViolation("usage", "no procedure has the name '{}'", name);

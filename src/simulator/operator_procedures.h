@@ -16,6 +16,8 @@ inline constexpr std::string_view kSurvivorProcedure = "procedure: outdated copi
 // have every token that was delivered before the first. "removals" removes all but the first two
 // nodes, erases each disk at once, and checks that the running nodes have every delivered token.
 // "move" stops a random set of nodes, which can be all, and starts them on copies of their stores.
+// "empty disk beside stale nodes" runs the emptied first node with only the nodes that missed
+// changes.
 //
 // kSurvivorProcedure copies every store, adds the last node, and starts the others on their copies.
 // Each history then makes a change, and the last node returns. It checks that neither change

@@ -68,7 +68,8 @@ TEST(SimulationTest, KeepsEveryPromiseAndReachesRareBranches) {
 }
 
 TEST(SimulationTest, OperatorProceduresLoseNoRecord) {
-  for (const char* name : {"procedure: rolling backup", "procedure: removals", "procedure: move"}) {
+  for (const char* name : {"procedure: rolling backup", "procedure: removals", "procedure: move",
+                           "procedure: empty disk beside stale nodes"}) {
     const SimulationResults results =
         RunSimulations({.seed_count = 20, .thread_count = 2, .fault_name = name});
     for (const auto& [seed, violation] : results.violations)

@@ -61,7 +61,7 @@ PLANTED_BUGS = {
         " && entry->joining_disk_id() == disk_id",
         "",
         "catch-up",
-        "stale nodes",
+        "procedure: empty disk beside stale nodes",
     ),
     "backup is not recognised": PlantedBug(
         "cluster/replication/local_store.cc",

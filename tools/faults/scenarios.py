@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import signal
 import socket
 import subprocess
@@ -182,6 +183,33 @@ def run_empty_disk(injector: Injector, node_id: str) -> None:
         wait_until(is_restored, RECOVERY_TIMEOUT_S, f"the records of {node_id} are restored")
 
 
+def run_outdated_copy(injector: Injector, node_id: str) -> None:
+    """Copies the node's store, lets the node run, and then puts the copy back."""
+    testbed = injector.testbed
+    client = injector.workload.recorder.admin_clients[node_id]
+    data_directory = testbed.get_state().data_directory / node_id
+
+    def has_rejoined() -> bool:
+        time.sleep(VIEW_POLL_INTERVAL_S)
+        status = client.request_json("GET", "/v1/cluster")
+        return bool(status["set_aside_stores"] and status["storage"]["is_restored"])
+
+    testbed.signal_node(node_id, signal.SIGTERM)
+    wait_for_exit(injector, node_id)
+    contents = {path: path.read_bytes() for path in data_directory.glob("records.db*")}
+    testbed.restart_nodes(node_id)
+    time.sleep(OUTAGE_DURATION_S)
+    injector.wait_for_recovery()
+    with injector.record_trial(node_id) as trial:
+        trial["record_count"] = client.request_json("GET", "/v1/cluster")["storage"]["record_count"]
+        testbed.kill_nodes(node_id)
+        for path, content in contents.items():
+            path.write_bytes(content)
+        testbed.restart_nodes(node_id)
+        wait_until(has_rejoined, RECOVERY_TIMEOUT_S, f"{node_id} has replaced its store")
+    shutil.rmtree(data_directory / "set-aside")
+
+
 def run_partition(injector: Injector, node_id: str) -> None:
     """One side is the node and those after it. The client reaches both sides."""
     index = injector.node_ids.index(node_id)
@@ -270,6 +298,7 @@ ROWS: dict[str, tuple[Callable[[Injector, str], None], int | None]] = {
     "leave": (run_leave, None),
     "double-kill": (run_double_kill, None),
     "empty-disk": (run_empty_disk, None),
+    "outdated-copy": (run_outdated_copy, 2),
     "partition": (run_partition, 3),  # With six nodes, the other three give the same sides.
     "one-way": (run_one_way_partition, None),
     "restart-all": (run_restart_all, 1),

@@ -181,7 +181,8 @@ class StoreBuilder {
     const Principal& key = admin->keys.back();
     return BuildKeyRotation(read_registry_, {.key_id = key.key_id,
                                              .api_key_hash = api_key_hash,
-                                             .expected_rotation_count = key.rotation_count});
+                                             .expected_rotation_count = key.rotation_count,
+                                             .hands_over_records = true});
   }
 
   RecordStore& store_;

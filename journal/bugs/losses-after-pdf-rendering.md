@@ -4,8 +4,8 @@
 
 | Symptom | In 0.2.4 | Cause | Fix |
 |---|---|---|---|
-| A scan with a stamp and a misaligned OCR layer lost its line ends, or all text | No | Any paint on the page made blank paper count as a cover | Words on blank paper discard the layer, and the page gets a new OCR |
-| Words erased in a scan's pixels were read | Yes | Without paint, blank paper counted as misalignment | The same |
+| A scan with a stamp and a misaligned OCR layer lost its line ends, or all text | No | Any paint on the page made blank paper count as a cover | With at least four words and 4% on blank paper, the page gets a new OCR |
+| Words erased in a scan's pixels were read | Yes | Without paint, blank paper counted as misalignment | Fewer words on blank paper are left out |
 | A hatched or crossed box did not hide an OCR layer | No | A cover had to have one colour | A rendering with magenta images shows where paths and annotations cover the scan |
 | A watermark "VOID" at 5% opacity was dropped | No | One contrast threshold for all sizes | 5 of 255 from 30 points on, and otherwise 15 |
 | Bold letters over an image of themselves were dropped, and each word was read twice | Twice | The probe changed few pixels, and OCR read the image | Such a probe is repeated in magenta. OCR words under the same real word are dropped |
@@ -18,7 +18,7 @@
 
 **Cost.** A misaligned layer costs the time of OCR, counts towards its 300 pages, and is read only in the installed languages. The page of 200,000 strokes takes 7 s instead of 0.6 s (one run on two shared cores).
 
-**Failed attempts.** Searching eight rows back for a narrow gutter made a line of prose a table row. A tight black box behind a black "I" resembles an image of that letter, so a neighbouring glyph must be on an image too.
+**Failed attempts.** A new OCR for any word on blank paper discarded 2 of 10 correct layers of Tesseract, and lost a table of contents whose dot leaders the layer had as letters. Searching eight rows back for a narrow gutter made a line of prose a table row. A tight black box behind a black "I" resembles an image of that letter, so a neighbouring glyph must be on an image too.
 
 **Still open.** A blurred or patterned picture over a scan does not hide its OCR layer: scanners also store a page as several overlapping pictures. Headings that almost touch are joined.
 

@@ -211,3 +211,16 @@ def test_path_with_many_subpaths_needs_under_twice_the_memory_of_separate_paths(
 
     baseline_memory = measure_strokes("50 50 m 70 60 l S\n" * 30_000)
     assert measure_strokes("50 50 m 70 60 l\n" * 30_000 + "S") < 2 * baseline_memory
+
+
+def test_ocr_layer_with_letters_on_dot_leaders_is_kept():
+    def draw_contents(canvas, leader, mode):
+        for index, line in enumerate(CLAUSE * 5):
+            canvas.drawString(30, 760 - 24 * index, f"{line} {leader}", mode=mode)
+
+    def paint(canvas):
+        draw_scan(canvas, lambda paper: draw_contents(paper, "." * 12, mode=0))
+        canvas.translate(0, 1.5)
+        draw_contents(canvas, "cece", mode=3)
+
+    assert "earlier OCR" in str(convert(draw_pdf(paint))["warnings"])

@@ -43,46 +43,53 @@ bool AreAdjacent(const PdfGlyph& left, const PdfGlyph& right) {
          std::hypot(right.x - left.x, right.y - left.y) < left.advance + 0.15 * left.font_size;
 }
 
-// An OCR layer paints nothing, so its words count as visible unless a paint or a dark area covers
-// them. Its glyph positions are approximate, so one glyph is no evidence. Returns false, and leaves
-// `is_visible` unchanged, if a word is on blank paper: only a new OCR can tell whether the word was
-// erased or the layer is misaligned.
+// An OCR layer paints nothing, so its words count as visible unless they are covered or on blank
+// paper. Its glyph positions are approximate, so one glyph is no evidence. Returns false, and
+// leaves `is_visible` unchanged, if many words are on blank paper: only a new OCR can tell whether
+// they were erased or the layer is misaligned.
 bool MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
                          const PdfDrawing& drawing, std::vector<bool>& is_visible) {
-  constexpr size_t kMinCoveredRunLength = 3;
+  constexpr size_t kMinHiddenRunLength = 3;
+  constexpr double kMinMisalignedWordShare = 0.04;  // One word of each line.
   const std::vector<PaintedGlyph>& glyphs = page.glyphs;
   std::vector<bool> result = is_visible;
+  size_t word_count = 0, blank_word_count = 0;
   for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
     if (!IsOcrLayerGlyph(glyphs[begin], drawing)) continue;
     while (end < glyphs.size() && IsOcrLayerGlyph(glyphs[end], drawing) &&
            AreAdjacent(glyphs[end - 1].glyph, glyphs[end].glyph)) {
       ++end;
     }
-    // These count letters and digits.
-    size_t letter_count = 0, covered_count = 0, blank_run_length = 0;
+    int hidden_balance = 0;  // Hidden letters and digits minus the others.
+    bool has_cover = false;
     for (size_t index = begin, run_length = 0; index < end; ++index) {
-      const size_t probe_index = glyphs[index].probe_begin;
-      const Rectangle box = page.probes[probe_index].page_frame.GetProbeBounds();
-      const bool is_uniform = rendering.HasUniformColor(box);
-      const bool is_covered =
-          !rendering.IsProbeVisible(probe_index) || (is_uniform && rendering.HasDarkCenter(box));
-      if (u_isalnum(static_cast<UChar32>(glyphs[index].glyph.text[0]))) {
-        ++letter_count;
-        covered_count += is_covered;
-        blank_run_length = is_uniform && !is_covered ? blank_run_length + 1 : 0;
-        if (blank_run_length >= kMinCoveredRunLength) return false;
-      }
+      const PaintedGlyph& painted = glyphs[index];
+      const GlyphFrame& frame = page.probes[painted.probe_begin].page_frame;
+      const Rectangle box = frame.GetProbeBounds();
+      const bool is_covered = !rendering.IsProbeVisible(painted.probe_begin) ||
+                              (rendering.HasUniformColor(box) && rendering.HasDarkCenter(box));
+      // OCR reads dot leaders as letters, so the box includes the baseline and the whole advance.
+      const bool is_blank =
+          (end - begin > 1 || !IsNarrow(painted.glyph)) &&
+          rendering.HasUniformColor(
+              box.GetUnion(frame.GetPoint(0, -0.1)).GetUnion(frame.GetPoint(1, -0.1)));
+      has_cover |= is_covered;
+      if (u_isalnum(static_cast<UChar32>(painted.glyph.text[0])))
+        hidden_balance += is_covered || is_blank ? 1 : -1;
       result[index] = true;
-      run_length = is_covered ? run_length + 1 : 0;
-      if (run_length >= kMinCoveredRunLength)
-        std::fill_n(result.begin() + index + 1 - kMinCoveredRunLength, kMinCoveredRunLength, false);
+      run_length = is_covered || is_blank ? run_length + 1 : 0;
+      if (run_length >= kMinHiddenRunLength)
+        std::fill_n(result.begin() + index + 1 - kMinHiddenRunLength, kMinHiddenRunLength, false);
     }
-    const bool is_evidence =
-        letter_count > 1 || (letter_count == 1 && !IsNarrow(glyphs[begin].glyph));
-    if (is_evidence && blank_run_length == letter_count) return false;
-    if (2 * covered_count > letter_count)
-      std::fill(result.begin() + begin, result.begin() + end, false);
+    const std::ranges::subrange word(result.begin() + begin, result.begin() + end);
+    if (hidden_balance > 0) std::fill(word.begin(), word.end(), false);
+    ++word_count;
+    blank_word_count += !has_cover && std::ranges::count(word, false) > 0;
   }
+  if (blank_word_count >= kMinOcrLayerLineCount &&
+      static_cast<double>(blank_word_count) >=
+          kMinMisalignedWordShare * static_cast<double>(word_count))
+    return false;
   is_visible = std::move(result);
   return true;
 }

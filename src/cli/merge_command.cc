@@ -1,4 +1,6 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -7,20 +9,39 @@
 #include "cli/cluster_client.h"
 #include "cli/cluster_restore.h"
 #include "cli/command.h"
+#include "node/storage/state_file.h"
 
 namespace seqsplit {
 namespace {
 
+namespace fs = std::filesystem;
 using nlohmann::json;
 
+constexpr const char* kTemporaryNamePrefix = "seqsplit-merge-";
 constexpr std::chrono::minutes kBatchTimeout(5);
+constexpr std::chrono::seconds kVocabularyTimeout(10);
 constexpr std::chrono::seconds kRetryTimeout(30);
 constexpr std::chrono::milliseconds kRetryDelay(500);
 
+// Returns an unused path, and erases the copies that this user's interrupted merges have left.
+fs::path PrepareTemporaryPath() {
+  const char* variable = std::getenv("TMPDIR");
+  const fs::path parent = variable != nullptr ? variable : "/var/tmp";  // /tmp can be in memory.
+  std::error_code ignored;
+  for (const fs::path& path : fs::directory_iterator(parent, ignored)) {
+    struct stat attributes{};
+    if (path.filename().string().starts_with(kTemporaryNamePrefix) &&
+        lstat(path.c_str(), &attributes) == 0 && S_ISDIR(attributes.st_mode) &&
+        attributes.st_uid == geteuid() && DirectoryLock::Acquire(path)) {
+      EraseTemporaryDirectory(path);
+    }
+  }
+  return parent / (kTemporaryNamePrefix + EncodeHex(GenerateRandomBytes(8)));
+}
+
 // A batch is idempotent, so it is repeated after a node's failure.
 Result<json> SendBatch(const ClusterEndpoints& endpoints, const wire::MergeBatch& batch) {
-  const JsonRequest request{"POST", "/v1/admin/merge", nullptr, kBatchTimeout,
-                            batch.SerializeAsString()};
+  JsonRequest request{"POST", "/v1/admin/merge", nullptr, kBatchTimeout, batch.SerializeAsString()};
   Result<json> reply = RequestJson(endpoints, request);
   const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
   while (!reply && reply.error().code == ErrorCode::kUnavailable &&
@@ -28,16 +49,19 @@ Result<json> SendBatch(const ClusterEndpoints& endpoints, const wire::MergeBatch
     std::this_thread::sleep_for(kRetryDelay);
     reply = RequestJson(endpoints, request);
   }
+  // The nodes copy vocabularies only every few seconds, and the one that replied can fail earlier.
+  if (reply && !batch.vocabulary_files().empty()) {
+    request.timeout = kVocabularyTimeout;
+    for (const std::string& url : endpoints.urls)
+      std::ignore = RequestJson({{url}, endpoints.api_key, endpoints.ca_file}, request);
+  }
   return reply;
 }
 
 Status MergeIntoCluster(const RestoreOptions& options, const ClusterEndpoints& endpoints) {
   SEQSPLIT_RETURN_IF_ERROR(ReadClusterStatus(endpoints));
-  // /tmp can be in memory.
-  const char* parent_directory = std::getenv("TMPDIR");
-  const auto temporary_directory =
-      std::filesystem::path(parent_directory != nullptr ? parent_directory : "/var/tmp") /
-      ("seqsplit-merge-" + EncodeHex(GenerateRandomBytes(8)));
+  const fs::path temporary_directory = PrepareTemporaryPath();
+  SEQSPLIT_ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::Acquire(temporary_directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<MergeInputs> inputs,
                             options.OpenInputs(temporary_directory));
   int record_count = 0;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
+#include <future>
 #include <ranges>
 #include <set>
 
@@ -21,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kBatchByteCount = size_t{1} << 20;
 constexpr int kBatchItemCount = 2048;
+constexpr size_t kMaxConcurrentScanCount = 3;
 constexpr std::chrono::seconds kProgressInterval(5);
 
 // Returns the directories at or under `root` that have a store's file or a node's key.
@@ -71,8 +74,7 @@ bool IsInFirstBatch(const wire::CatalogEntry& entry) {
 // Collects items into batches of a bounded size, each of one input.
 class MergeInputs::BatchWriter {
  public:
-  explicit BatchWriter(const std::function<Status(const wire::MergeBatch&)>& visit)
-      : visit_(visit) {}
+  explicit BatchWriter(const BatchHandler& visit) : visit_(visit) {}
 
   wire::MergeBatch& GetBatch() { return batch_; }
 
@@ -89,17 +91,26 @@ class MergeInputs::BatchWriter {
     batch_.set_restore_version(input.restore_version);
     batch_.set_cluster_time_ms(input.description.cluster_time_ms);
     batch_.set_latest_unix_ms(input.description.latest_unix_ms);
+    batch_.set_epoch(input.description.configuration.identity().epoch());
     byte_count_ = 0;
-    const Status status = visit_(std::exchange(batch_, {}));
-    if (status) return {};
-    return MakeError(status.error().code, "cannot merge {}: {}", input.description.path.string(),
-                     status.error().message);
+    SEQSPLIT_RETURN_IF_ERROR(WaitForVisit());
+    pending_visit_ = std::async(
+        std::launch::async, [this, &input, batch = std::exchange(batch_, {})]() mutable -> Status {
+          const Status status = visit_(std::move(batch));
+          if (status) return {};
+          return MakeError(status.error().code, "cannot merge {}: {}",
+                           input.description.path.string(), status.error().message);
+        });
+    return {};
   }
 
+  Status WaitForVisit() { return pending_visit_.valid() ? pending_visit_.get() : Status(); }
+
  private:
-  const std::function<Status(const wire::MergeBatch&)>& visit_;
+  const BatchHandler& visit_;
   wire::MergeBatch batch_;
   size_t byte_count_ = 0;
+  std::future<Status> pending_visit_;
 };
 
 void EraseTemporaryDirectory(const fs::path& directory) {
@@ -120,7 +131,16 @@ Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options
       new MergeInputs(std::move(options), std::move(temporary_directory)));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::set<fs::path> paths,
                             ListSourcePaths(result->options_.paths));
-  for (const fs::path& path : paths) SEQSPLIT_RETURN_IF_ERROR(result->AddInput(path));
+  result->inputs_.resize(paths.size());
+  std::deque<std::future<Status>> scans;
+  for (size_t index = 0; const fs::path& path : paths) {
+    scans.push_back(
+        std::async(std::launch::async, &MergeInputs::ScanInput, result.get(), path, index++));
+    if (scans.size() < kMaxConcurrentScanCount) continue;
+    SEQSPLIT_RETURN_IF_ERROR(scans.front().get());
+    scans.pop_front();
+  }
+  for (std::future<Status>& scan : scans) SEQSPLIT_RETURN_IF_ERROR(scan.get());
   std::ranges::stable_sort(result->inputs_, std::greater(), [](const Input& input) {
     return std::pair(input.restore_version, input.description.cluster_time_ms);
   });
@@ -136,15 +156,16 @@ MergeInputs::~MergeInputs() {
   EraseTemporaryDirectory(temporary_directory_);
 }
 
-Status MergeInputs::AddInput(const fs::path& path) {
+Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
   options_.report(fmt::format("Checking {}.", path.string()));
-  const fs::path directory = temporary_directory_ / std::to_string(inputs_.size());
-  Input& input = inputs_.emplace_back();
+  const fs::path directory = temporary_directory_ / std::to_string(index);
+  Input& input = inputs_[index];
   input.source = fs::is_directory(path) ? CreateDirectorySource(path, directory)
                                         : CreateArchiveSource(path, options_.passphrase, directory);
   const auto index_record = [&](const wire::RecordMetadata& metadata,
                                 std::optional<int> token_count, bool is_committed) {
     if (metadata.is_temporary()) return;
+    const std::lock_guard lock(scan_mutex_);
     IndexedRecord& record = records_[metadata.response_id()];
     wire::RecordMetadata merged = metadata;
     if (!record.metadata.empty()) merged.ParseFromString(record.metadata);
@@ -170,7 +191,7 @@ Status MergeInputs::AddInput(const fs::path& path) {
   return {};
 }
 
-Status MergeInputs::VisitBatches(const std::function<Status(const wire::MergeBatch&)>& visit) {
+Status MergeInputs::VisitBatches(const BatchHandler& visit) {
   BatchWriter writer(visit);
   for (const Input& input : inputs_) {
     const std::vector<wire::CatalogEntry>& entries = input.description.entries;
@@ -185,7 +206,8 @@ Status MergeInputs::VisitBatches(const std::function<Status(const wire::MergeBat
     SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteVocabularies(writer));
-  return WriteRecords(writer);
+  SEQSPLIT_RETURN_IF_ERROR(WriteRecords(writer));
+  return writer.WaitForVisit();
 }
 
 Status MergeInputs::WriteVocabularies(BatchWriter& writer) const {

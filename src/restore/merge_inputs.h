@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@ struct MergeInputOptions {
   std::vector<std::filesystem::path> paths;
   std::optional<std::string> passphrase;
   bool accepts_loss = false;  // Leaves the damaged parts of a store out.
-  // Receives progress and warnings, as whole sentences.
+  // Receives progress and warnings, as whole sentences, on any thread.
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };
 
@@ -26,9 +27,11 @@ struct MergeInputOptions {
 void EraseTemporaryDirectory(const std::filesystem::path& directory);
 
 // The verified inputs of a restore or a merge. Memory holds their catalogs and the metadata of each
-// record, and no more than one batch of headers and tokens. Not thread-safe.
+// record, and no more than two batches of headers and tokens. Not thread-safe.
 class MergeInputs {
  public:
+  using BatchHandler = std::function<Status(wire::MergeBatch batch)>;
+
   struct Input {
     std::unique_ptr<MergeSource> source;
     SourceDescription description;
@@ -45,8 +48,8 @@ class MergeInputs {
   const std::vector<Input>& GetInputs() const { return inputs_; }
 
   // Passes on every input's catalog and vocabularies, and then the longest copy of each record.
-  // Call it once.
-  Status VisitBatches(const std::function<Status(const wire::MergeBatch&)>& visit);
+  // `visit` runs on another thread, for one batch at a time. Call this once.
+  Status VisitBatches(const BatchHandler& visit);
 
   // Returns the records that an input knows of, and that no input has an intact copy of.
   std::vector<wire::RecordMetadata> ListRecordsWithoutCopy() const;
@@ -64,13 +67,14 @@ class MergeInputs {
   MergeInputs(MergeInputOptions options, std::filesystem::path temporary_directory)
       : options_(std::move(options)), temporary_directory_(std::move(temporary_directory)) {}
 
-  Status AddInput(const std::filesystem::path& path);
+  Status ScanInput(const std::filesystem::path& path, size_t index);
   Status WriteVocabularies(BatchWriter& writer) const;
   Status WriteRecords(BatchWriter& writer);
 
   const MergeInputOptions options_;
   const std::filesystem::path temporary_directory_;
   std::vector<Input> inputs_;
+  std::mutex scan_mutex_;                         // Guards `records_` while the inputs are scanned.
   std::map<std::string, IndexedRecord> records_;  // By response ID.
 };
 

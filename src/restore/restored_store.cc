@@ -60,16 +60,17 @@ class StoreBuilder {
     AddRestoreVersion(catalog_, clock_, min_restore_version);
   }
 
-  Status ApplyBatch(const wire::MergeBatch& batch) {
+  Status ApplyBatch(wire::MergeBatch batch) {
     for (const std::string& file : batch.vocabulary_files())
       SEQSPLIT_RETURN_IF_ERROR(SaveVocabularyFile(directory_ / kVocabularyDirectoryName, file));
     std::vector<StoreCommand> commands;
-    for (const wire::RecordCopy& record : batch.records()) {
-      std::optional<wire::RecordCopy> copy = SelectMergedRecord(catalog_, clock_, batch, record);
+    for (wire::RecordCopy& record : *batch.mutable_records()) {
+      std::optional<wire::RecordCopy> copy =
+          SelectMergedRecord(catalog_, clock_, batch, std::move(record));
       ++(copy ? summary_.record_count : summary_.erased_record_count);
       if (!copy) continue;
       WriteStoredRecord write;
-      write.request.set_response_id(record.metadata().response_id());
+      write.request.set_response_id(copy->metadata().response_id());
       *write.request.mutable_copy() = *std::move(copy);
       commands.push_back({.operation = std::move(write)});
     }

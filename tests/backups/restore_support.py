@@ -3,6 +3,7 @@
 import hashlib
 import json
 import shutil
+from pathlib import Path
 
 from api_support import CHAT_PATH, build_chat_body
 from local_cluster import run_seqsplit, wait_until
@@ -57,6 +58,21 @@ def create_record(cluster, key=None, headers=None, **fields):
     api_key = key["api_key"] if key else cluster.api_key
     body = build_chat_body(**fields)
     return cluster.nodes[0].request_json(CHAT_PATH, body, api_key=api_key, headers=headers)["id"]
+
+
+def create_records(node, request_count):
+    body = build_chat_body(token_count=1, n=16)
+    replies = [node.request_json(CHAT_PATH, body) for _ in range(request_count)]
+    return {choice["seqsplit"]["id"] for reply in replies for choice in reply["choices"]}
+
+
+def add_vocabulary_file(cluster):
+    """Returns the path, relative to a data directory, of a file that no model writes again."""
+    contents = b'{"format_version": 1}'
+    name = f"vocabularies/{hashlib.sha256(contents).hexdigest()[:32]}.json"
+    for node in cluster.nodes:
+        Path(node.data_dir, name).write_bytes(contents)
+    return name
 
 
 def list_record_ids(cluster, key=None):

@@ -18,8 +18,10 @@ from machine import parse_join_arguments
 from records.test_majority import create_key, get_storage_status, revoke_key
 
 from backups.restore_support import (
+    add_vocabulary_file,
     copy_directories,
     create_record,
+    create_records,
     delete_resource,
     get_key_state,
     get_settings,
@@ -32,12 +34,6 @@ from backups.restore_support import (
 
 DATA_DIRECTORY = Path(__file__).parents[1] / "data"
 OTHER_MODEL = "random:tiny,layers=1"
-
-
-def create_records(node, request_count):
-    body = build_chat_body(token_count=1, n=16)
-    replies = [node.request_json(CHAT_PATH, body) for _ in range(request_count)]
-    return {choice["seqsplit"]["id"] for reply in replies for choice in reply["choices"]}
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +118,31 @@ def test_directories_of_an_earlier_release_restore_whole(
     assert get_key_state(cluster, expected["keys"]["Revoked"]["api_key"]) == "invalid"
     body, headers = expected["bodies"]["sampled"], {"Idempotency-Key": "sampled"}
     assert node.request_json(CHAT_PATH, body, headers=headers)["id"] == expected["ids"]["sampled"]
+
+
+def test_encrypted_archive_restores_only_whole_and_with_its_passphrase(start_cluster, tmp_path):
+    old = start_cluster(node_count=2)
+    vocabulary_name = add_vocabulary_file(old)
+    response_ids = create_records(old.nodes[0], 2)
+    archive, damaged, passphrase = (
+        tmp_path / name for name in ("archive", "damaged", "passphrase")
+    )
+    passphrase.write_text("correct horse battery staple\n")
+    flags = ["--passphrase-file", passphrase]
+    old.run_command("backup", "--output", archive, *flags)
+    stop_nodes(old)
+
+    assert "passphrase" in run_refused_restore(tmp_path / "new", archive)
+    damaged.write_bytes(archive.read_bytes()[:-1])
+    assert str(damaged) in run_refused_restore(tmp_path / "new", damaged, *flags).splitlines()[-1]
+    flip_byte(shutil.copy(archive, damaged), -100)
+    assert "damaged" in run_refused_restore(
+        tmp_path / "new", damaged, *flags, "--accept-loss"
+    ).replace(str(damaged), "")
+    assert list((tmp_path / "new").iterdir()) == []
+    new = start_cluster("--restore", archive, *flags, name="new", node_count=2)
+    assert list_record_ids(new) == response_ids
+    wait_until(Path(new.nodes[1].data_dir, vocabulary_name).exists)
 
 
 def test_directories_that_are_copied_in_turn_have_every_record(start_cluster, tmp_path):

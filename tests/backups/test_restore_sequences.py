@@ -195,7 +195,7 @@ def test_sequence_loses_and_revives_nothing(start_cluster, tmp_path, seed):
     changes += [sequence.delete_record, sequence.delete_conversation, sequence.add_person]
     changes += [sequence.confirm_keys, sequence.change_setting]
     procedures = [sequence.merge_backups] * 3 + [sequence.restore_cluster] * 2
-    procedures += [sequence.copy_nodes, sequence.copy_nodes]
+    procedures += [sequence.copy_nodes, sequence.write_archive]
     for _ in range(PROCEDURE_COUNT):
         for change in sequence.random.choices(changes, k=10):
             sequence.run_step(change)

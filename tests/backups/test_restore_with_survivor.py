@@ -1,13 +1,18 @@
 """`seqsplit merge` adds a survivor that is found after a restore to the new cluster."""
 
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 from api_support import SLOW_MODEL
 from local_cluster import wait_until
 from operations.test_peer_trust import join_node, remove_node
 from records.test_majority import create_key, get_storage_status, revoke_key
 
 from backups.restore_support import (
+    add_vocabulary_file,
     back_up_directories,
     create_record,
+    create_records,
     delete_resource,
     get_key_state,
     get_settings,
@@ -135,6 +140,26 @@ def test_merge_extends_an_unfinished_record_and_keeps_its_cancellation(start_clu
     new.run_command("merge", survivor.data_dir)
     assert_outcome(new)
     assert_outcome(start_cluster("--restore", old.directory, name="last", node_count=2))
+
+
+def test_merge_continues_after_its_node_is_killed(start_cluster, tmp_path, monkeypatch):
+    old = start_cluster(node_count=2)
+    old.run_command("backup", "--output", tmp_path / "archive")
+    response_ids = create_records(old.nodes[0], 40)
+    vocabulary_name = add_vocabulary_file(old)
+    stop_nodes(old)
+    new = start_cluster("--restore", tmp_path / "archive", name="new")
+    # An interrupted merge has left its copy of a store.
+    (tmp_path / "temporary/seqsplit-merge-0/0").mkdir(parents=True)
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "temporary"))
+    with ThreadPoolExecutor(1) as pool:
+        merge = pool.submit(new.run_command, "merge", old.directory)
+        wait_until(lambda: get_storage_status(new.nodes[0])["record_count"] > 0)
+        new.nodes.pop(0).stop()
+        merge.result()
+    assert list_record_ids(new) == response_ids
+    assert list((tmp_path / "temporary").iterdir()) == []
+    wait_until(Path(new.nodes[1].data_dir, vocabulary_name).exists)
 
 
 def test_merge_refuses_other_clusters_and_damaged_directories(start_cluster, tmp_path):

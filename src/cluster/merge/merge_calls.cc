@@ -7,7 +7,8 @@
 namespace seqsplit {
 namespace {
 
-constexpr size_t kMaxRunningRecordCount = 32;
+constexpr size_t kMaxRunningRecordCount = 64;
+constexpr size_t kPolledRecordCountPerInput = 4;
 constexpr std::chrono::seconds kProgressTimeout(30);
 
 // A token's logits hash depends on all earlier tokens, so the last common one stands for them.
@@ -53,6 +54,10 @@ Result<bool> MergeCalls::PollCall(PendingMerge& pending) {
     context_.clock.MergeTime(batch.cluster_time_ms());
     context_.clock.MergeUnixTime(batch.latest_unix_ms());
   }
+  // Each running record awaits a reply, so this bounds the work for each input and stalls none.
+  if (++pending.unpolled_input_count < pending.records.size() / kPolledRecordCountPerInput)
+    return false;
+  pending.unpolled_input_count = 0;
   if (pending.records.remove_if(
           [&](RecordMerge& record) { return PollRecord(record, pending.result); }) > 0) {
     pending.deadline = context_.core.now + kProgressTimeout;
@@ -117,7 +122,8 @@ bool MergeCalls::PollRecord(RecordMerge& record, BatchMerged& result) {
 }
 
 Result<PreparedChange> MergeCalls::PrepareEntries(const MergeRequest& request) const {
-  SEQSPLIT_RETURN_IF_ERROR(CheckSourceIsNotLater(context_.catalog, request.batch));
+  SEQSPLIT_RETURN_IF_ERROR(CheckSourceIsNotLater(
+      context_.catalog, context_.storage_set.GetConfiguration().identity().epoch(), request.batch));
   PreparedChange change;
   SEQSPLIT_ASSIGN_OR_RETURN(change.entries, request.build_entries(context_.catalog, request.batch));
   for (wire::CatalogEntry& entry : change.entries) {

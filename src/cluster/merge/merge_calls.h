@@ -42,6 +42,7 @@ class MergeCalls {
     Instant deadline;
     bool is_started = false;
     int next_record_index = 0;
+    size_t unpolled_input_count = 0;
     std::list<RecordMerge> records;
     std::optional<CatalogChange> change;
     BatchMerged result;

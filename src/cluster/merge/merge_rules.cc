@@ -70,10 +70,11 @@ std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::Merg
   return std::nullopt;
 }
 
-Status CheckSourceIsNotLater(const Catalog& catalog, const wire::MergeBatch& batch) {
+Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch,
+                             const wire::MergeBatch& batch) {
   const RegistryEntries restores = catalog.ListRegistry(kRestoreKeyPrefix);
   const int64_t own_version = restores.empty() ? 0 : ParseLeadingInteger(restores.back().second);
-  if (batch.restore_version() <= own_version) return {};
+  if (std::pair(batch.restore_version(), batch.epoch()) <= std::pair(own_version, epoch)) return {};
   return MakeError(ErrorCode::kConflict,
                    "The data is from a cluster that a restore created after this one. Pass it and "
                    "a backup of this cluster to `seqsplit init --restore`.");

@@ -26,8 +26,9 @@ void AddRestoreVersion(Catalog& catalog, const ClusterClock& clock, int64_t min_
 // from the cluster of `catalog` itself.
 std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::MergeBatch& batch);
 
-// Fails with kConflict if the batch's source is from a later cluster than `catalog`.
-Status CheckSourceIsNotLater(const Catalog& catalog, const wire::MergeBatch& batch);
+// Fails with kConflict if the batch's source is from a later cluster than `catalog`, or from a
+// later epoch of it, whose bulk deletions would cover future records.
+Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch, const wire::MergeBatch& batch);
 
 // Returns the entries of `batch` to merge into `catalog`: those about people, settings and records,
 // and none about nodes, secrets or the model. BuildMergedEntries adds the rules for API keys.

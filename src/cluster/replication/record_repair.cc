@@ -9,7 +9,11 @@ using std::chrono::milliseconds;
 
 // Bounds the time of one tick, which every heartbeat and token of this node waits for.
 constexpr int kScanStepRecordCount = 1000;
-constexpr size_t kMaxRunningRepairCount = 4;
+// Concurrent repairs share disk syncs. Their number grows while they take less than the target, so
+// that large records and slow links or disks keep short queues. See journal/restore-and-merge.md.
+constexpr size_t kMinRepairWindow = 4;
+constexpr size_t kMaxRepairWindow = 64;
+constexpr Duration kTargetRepairDuration = milliseconds(100);
 // A record without locations has a writer, unless no token has arrived for this long.
 constexpr Duration kWriterIdleTimeout = milliseconds(2000);
 // A record that still has two replicas waits this long for a node that may be restarting.
@@ -22,16 +26,19 @@ constexpr Duration kSurplusRepairInterval = milliseconds(100);
 }  // namespace
 
 RecordRepair::RecordRepair(ReplicationContext& context, Replica& replica)
-    : context_(context), replica_(replica) {}
+    : context_(context), replica_(replica), window_(kMinRepairWindow) {}
 
 void RecordRepair::Poll() {
+  // Each running repair awaits a reply, so this bounds the work for each input and stalls none.
+  if (++unpolled_input_count_ < running_.size() / kMinRepairWindow) return;
+  unpolled_input_count_ = 0;
   const Instant now = context_.core.now;
   std::erase_if(running_, [&](const auto& entry) { return PollRepair(entry.first, entry.second); });
-  while (running_.size() < kMaxRunningRepairCount && !queue_.empty() &&
-         queue_.begin()->first <= now &&
+  while (running_.size() < window_ && !queue_.empty() && queue_.begin()->first <= now &&
          context_.directory.GetTargetReplicaCount() >= kCommitMachineCount) {
     StartRepair(queue_.extract(queue_.begin()).value().second);
   }
+  if (running_.empty()) window_ = kMinRepairWindow;
   if (running_.empty() && !surplus_ids_.empty() && now >= next_surplus_time_) StartSurplusRepair();
 }
 
@@ -64,6 +71,8 @@ bool RecordRepair::PollRepair(const std::string& response_id, const RunningRepai
   if (!has_succeeded && !repair.session->GetFailure() && now < repair.start_time + kRepairTimeout) {
     return false;
   }
+  const bool is_fast = has_succeeded && now - repair.start_time < kTargetRepairDuration;
+  window_ = std::clamp(is_fast ? window_ + 1 : window_ - 1, kMinRepairWindow, kMaxRepairWindow);
   const auto pending = pending_.find(response_id);
   if (pending == pending_.end()) return true;
   if (has_succeeded && writer->GetCommittedCount() >= repair.held_token_count) {

@@ -70,6 +70,8 @@ class RecordRepair {
   std::set<std::string> awaiting_writer_;  // Those of `pending_` that are probably still open.
   std::set<std::pair<Instant, std::string>> queue_;  // By due time.
   std::map<std::string, RunningRepair> running_;
+  size_t window_;  // The limit of `running_`.
+  size_t unpolled_input_count_ = 0;
   std::set<std::string> surplus_ids_;
   std::string surplus_cursor_;  // The latest that was started.
   Instant next_surplus_time_ = Instant::min();

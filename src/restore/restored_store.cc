@@ -183,7 +183,9 @@ class StoreBuilder {
     return BuildKeyRotation(read_registry_, {.key_id = key.key_id,
                                              .api_key_hash = api_key_hash,
                                              .expected_rotation_count = key.rotation_count,
-                                             .hands_over_records = true});
+                                             .hands_over_records = true,
+                                             .caller = key,
+                                             .unix_ms = context_.unix_ms});
   }
 
   RecordStore& store_;

@@ -336,6 +336,8 @@ def test_init_restores_the_latest_ca_and_replicates_to_the_machines_that_join(cr
         return run_seqsplit("doctor", *new.config, check=False).stdout
 
     wait_until(lambda: "1 of its records have too few copies" in run_doctor())
+    result = run_seqsplit("merge", old.directory, *new.config, check=False)
+    assert result.returncode == 1 and "Join another one" in result.stderr
     peer = join_machine("new-peer", output)
     wait_until(lambda: request_json(peer, "/health"))
     wait_until(lambda: "too few copies" not in run_doctor())

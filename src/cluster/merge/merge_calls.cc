@@ -51,6 +51,12 @@ Result<bool> MergeCalls::PollCall(PendingMerge& pending) {
   if (!services_.lease.IsHeld()) return std::unexpected(services_.lease.MakeQuorumError());
   if (!std::exchange(pending.is_started, true)) {
     SEQSPLIT_RETURN_IF_ERROR(PrepareEntries(*pending.request));
+    if (!batch.records().empty() &&
+        std::ssize(context_.storage_set.GetMembers()) < kCommitMachineCount) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "Records need two storage machines. Join another one, and repeat the merge.");
+    }
     context_.clock.MergeTime(batch.cluster_time_ms());
     context_.clock.MergeUnixTime(batch.latest_unix_ms());
   }

@@ -96,7 +96,9 @@ def delete_resource(cluster, path, key=None):
 
 
 def rotate_key(cluster, key):
-    return cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
+    return cluster.nodes[0].request_json(
+        f"/v1/admin/keys/{key['id']}/rotate", {"hand_over_records": True}
+    )
 
 
 def get_settings(cluster):

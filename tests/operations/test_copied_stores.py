@@ -16,7 +16,7 @@ from records.test_majority import (
 )
 from records.test_record_safety import create_records, list_record_ids, wait_until_restored
 
-from operations.test_peer_trust import join_node, remove_node
+from operations.test_peer_trust import join_node, read_secret, remove_node
 
 POSITION_SAVE_TIME_S = 2  # Peers save a store's position within this time.
 
@@ -94,15 +94,20 @@ def test_commands_of_earlier_releases_name_the_current_procedure(tmp_path, comma
     assert not list(tmp_path.iterdir())
 
 
-def test_copy_from_before_the_joins_does_not_vote_beside_a_stale_member(start_cluster):
-    cluster = start_cluster(node_count=2)
+def copy_founder_before_joins(cluster, node_ids):
+    """Returns the founder, and the nodes that join it after the copy."""
     first, removed = cluster.nodes
     remove_node(cluster, first, removed)
     run_only(cluster, [])
     save_copy(first)
     run_only(cluster, [first])
     wait_until(first.get_members)
-    informed, stale = (join_node(cluster, node_id, first) for node_id in ("informed", "stale"))
+    return [first, *(join_node(cluster, node_id, first) for node_id in node_ids)]
+
+
+def test_copy_from_before_the_joins_does_not_vote_beside_a_stale_member(start_cluster):
+    cluster = start_cluster(node_count=2)
+    first, informed, stale = copy_founder_before_joins(cluster, ["informed", "stale"])
     key = create_key(first)
     path = f"/v1/records/{first.complete_chat()['id']}"
     stale.stop(signal.SIGTERM)
@@ -120,6 +125,28 @@ def test_copy_from_before_the_joins_does_not_vote_beside_a_stale_member(start_cl
     for node in (first, stale):
         wait_for_rejection(node, key)
         node.request_json(path, expected_status=404)
+
+
+def test_members_stop_beside_a_copy_that_has_replaced_the_secret(start_cluster):
+    cluster = start_cluster(node_count=2)
+    key = create_key(cluster.nodes[0])
+    first, *old_nodes = copy_founder_before_joins(cluster, ["old0", "old1"])
+    run_only(cluster, [])
+    switch_to_copy(first)
+    run_only(cluster, [first])
+    wait_until(first.get_members)
+    remove_node(cluster, first, join_node(cluster, "removed", first))
+    revoke_key(first, key)
+    run_only(cluster, [first, *old_nodes])
+    for node in old_nodes:
+        wait_for_refusal(node, "node0, with a majority, does not count", api_key=key["api_key"])
+
+    run_only(cluster, [first])
+    Path(old_nodes[0].get_option("--secret-file")).write_text(read_secret(cluster, first))
+    cluster.start_node(old_nodes[0], wait_until_ready=False)
+    wait_until(lambda: not first.get_members())
+    wait_for_refusal(first, "stop old0 and run `seqsplit merge`", api_key=key["api_key"])
+    old_nodes[0].request_json("/v1/me", expected_status=503, api_key=key["api_key"])
 
 
 def test_copy_and_a_removed_node_form_no_second_cluster(start_cluster):

@@ -1,9 +1,11 @@
 """Real nodes with emptied, corrupt and full disks."""
 
+import contextlib
 import errno
 import json
 import shutil
 import signal
+import sqlite3
 import subprocess
 import time
 from pathlib import Path
@@ -114,6 +116,24 @@ def test_corrupt_database_is_set_aside_and_loses_nothing(start_cluster):
     assert f"{database_path} is corrupt" in report and f"seqsplit merge {directory}" in report
     shutil.rmtree(directory)
     wait_until(lambda: "aside" not in cluster.run_command("doctor").stdout)
+
+
+def test_store_is_set_aside_when_a_read_finds_a_corrupt_row(start_cluster):
+    cluster = start_cluster(node_count=2)
+    records = create_records(cluster, 1)
+    node = cluster.nodes[0]
+    node.stop(signal.SIGINT)
+    path = Path(node.data_dir, "records.db")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        (value,) = database.execute("SELECT value FROM record_headers").fetchone()
+    with path.open("r+b") as file:
+        file.seek(file.read().index(value[:32]))
+        file.write(bytes([value[0] ^ 1]))
+    cluster.start_node(node)
+    node.open_url(f"/v1/records/{next(iter(records))}").close()
+    wait_until(lambda: list(Path(node.data_dir).glob("set-aside/2*")))
+    wait_until(lambda: node.is_ready() and get_storage_status(node)["record_count"] == 1)
+    assert_records_equal(node, records)
 
 
 def test_deletion_erases_the_files_of_a_node_that_was_off(start_cluster):

@@ -120,6 +120,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Removing a node that knows the cluster secret](removing-a-node.md)
 - [Backing up a running cluster](online-backup.md)
 - [Restoring into a new cluster, and merging survivors](restore-and-merge.md)
+- [Upgrading without a stop](rolling-upgrades.md)
 - [Settings that belong to the cluster](cluster-settings.md)
 - [People own records](people-and-keys.md)
 

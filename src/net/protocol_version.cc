@@ -24,7 +24,8 @@ std::string DescribeOutdatedNode(const std::string& old_node, const ProtocolOffe
 }  // namespace
 
 ProtocolOffer BuildProtocolOffer(uint32_t activated_version) {
-  return {std::max(kMinProtocolVersion, activated_version), kMaxProtocolVersion, SEQSPLIT_VERSION};
+  return {std::clamp(activated_version, kMinProtocolVersion, kMaxProtocolVersion),
+          kMaxProtocolVersion, SEQSPLIT_VERSION};
 }
 
 std::string DescribeProtocolMismatch(const std::string& node, const ProtocolOffer& offer,

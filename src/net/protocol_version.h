@@ -14,8 +14,8 @@ struct ProtocolOffer {
   std::string release;  // Empty for releases before 0.3.0.
 };
 
-// Returns this program's offer, without the versions below `activated_version`, which can be 0. The
-// range is empty if this program is too old for that version.
+// Returns this program's offer, without the versions below `activated_version`, which can be 0. It
+// always has this program's greatest version, also if that is below `activated_version`.
 ProtocolOffer BuildProtocolOffer(uint32_t activated_version);
 
 // Returns which of the two nodes to upgrade, or an empty string if their offers share a version.

@@ -29,13 +29,14 @@ uint32_t ReadActivatedProtocolVersion(const NodeCore& core) {
 }
 
 Status CheckActivatedProtocolVersion(const NodeCore& core) {
-  const ProtocolOffer offer = BuildProtocolOffer(ReadActivatedProtocolVersion(core));
-  if (offer.min_version <= offer.max_version) return {};
+  const uint32_t activated_version = ReadActivatedProtocolVersion(core);
+  const ProtocolOffer offer = BuildProtocolOffer(activated_version);
+  if (activated_version <= offer.max_version) return {};
   return MakeError(
       ErrorCode::kUnsupported,
       "the cluster has activated peer protocol version {}, but seqsplit {} has versions "
       "up to {}; install the release that the other nodes run",
-      offer.min_version, offer.release, offer.max_version);
+      activated_version, offer.release, offer.max_version);
 }
 
 void ProtocolActivation::UpdateRegistry() {

@@ -64,6 +64,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 - [Ranking sentences for a question](passage-ranking.md)
 - [Recognising requests about the whole document](whole-document-requests.md)
+- [Routing by the model's own state](request-routing.md)
 - [Scoring selection steps](scoring-selection.md)
 - [Choosing how much of a contract to read](choosing-the-share.md)
 - [Embedding a document on several machines](distributed-embedding.md)

@@ -4,7 +4,7 @@
 
 **Cause.** Every request below a probability of 0.33 was selected. The test set had the style of the examples, which hid the error rate: of 60 new requests in indirect words, 17 were selected, not 1 in 100.
 
-**Fix.** Selection needs [a wide margin or further evidence](../../docs/internals/passage-ranking.md#classifying-a-request). No example was added. All requests below are model-written and model-labelled, and each was asked about three contracts.
+**Fix.** Selection needs a wide margin or further evidence. No example was added. All requests below are model-written and model-labelled, and each was asked about three contracts.
 
 | Attempt | Set, written before it was run | Selected before | After |
 |---|---|---|---|
@@ -25,3 +25,5 @@ and not used to change it, fell from 49% to 17%, and `indirect_requests.txt` fro
 Paraphrases lost most to the margins: 36 of 48 (46). The rule for open questions costs 6 of 90 clause questions in `open_questions.txt`. The others are read whole, with sources and repeated passages.
 
 **Tests.** `test_prompt_that_may_not_be_selected_is_never_cut` and `SelectorTest.RequestThatContinuesAListReadsTheWholeDocument`.
+
+[The routing probe](../request-routing.md) has since replaced these rules.

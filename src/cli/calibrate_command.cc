@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "calibration/calibrator.h"
 #include "calibration/compression_steps.h"
+#include "calibration/routing/probe_fitting.h"
 #include "calibration/selection_steps.h"
 #include "calibration/table_report.h"
 #include "cli/command.h"
@@ -20,6 +21,7 @@ struct CalibrateOptions {
   std::vector<double> selection_shares{kDefaultSelectionShares.begin(),
                                        kDefaultSelectionShares.end()};
   bool scores_answers = true;
+  bool fits_routing_probe = true;
   CalibrationGrid grid{
       .prompt_token_counts = {1024, 4096, 12000, 16000}, .slice_counts = {3, 6}, .sample_count = 6};
 };
@@ -105,7 +107,15 @@ Status RunCalibration(const CalibrateOptions& options) {
     measurement.ReportMissingShards();
     return {};
   }
+  // Random weights have no state that tells requests apart.
+  if (options.fits_routing_probe && !table->routing_probe && !model->files.empty()) {
+    fmt::print(stderr, "Fitting the routing probe\n");
+    SEQSPLIT_ASSIGN_OR_RETURN(RoutingProbe probe, FitRoutingProbe(runtime));
+    table->routing_probe = std::make_shared<const RoutingProbe>(std::move(probe));
+  }
   fmt::print("{}", FormatCalibrationReport(runtime.shape, *table));
+  if (table->routing_probe)
+    fmt::print("\n{}\n", DescribeRoutingProbe(*table->routing_probe, runtime.shape));
   SEQSPLIT_RETURN_IF_ERROR(
       WriteFileAtomically(options.output_path, FormatCalibrationTable(*table)));
   fmt::print("\nWrote {0}. Apply it with `seqsplit settings calibration={0}`.\n",
@@ -149,6 +159,8 @@ CommandAction DefineCalibrate(CLI::App& parser) {
       ->check(CLI::Range(0.01, 1.0));
   parser.add_flag("!--no-questions", options->scores_answers,
                   "Score no labelled questions, and so no selection steps");
+  parser.add_flag("!--no-routing-probe", options->fits_routing_probe,
+                  "Leave the routing probe to the cluster, which fits it in idle time");
   return [options] { return RunCalibration(*options); };
 }
 

@@ -75,6 +75,10 @@ CommandAction DefineStatus(CLI::App& parser) {
     if (const json calibration = status.value("self_calibration", json()); !calibration.is_null()) {
       fmt::print("\n{}\n", calibration.value("summary", ""));
     }
+    if (const json probe = status.value("routing_probe", json());
+        probe.is_object() && probe.value("state", "") != "ready") {
+      fmt::print("\n{}\n", probe.value("summary", ""));
+    }
     if (status.contains("deadline_warning"))
       fmt::print("\n{}\n", status.value("deadline_warning", ""));
     if (!status.value("is_ready", false)) fmt::print("\n`seqsplit doctor` names the cause.\n");

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/json_fields.h"
 #include "base/time_zone.h"
 
 namespace seqsplit {
@@ -18,6 +19,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::string_view kMeasuredTableKeyPrefix = "measured_table/";
+constexpr std::string_view kRoutingProbeKeyPrefix = "routing_probe/";
 constexpr char kNoOrigins[] = "none";
 constexpr size_t kMaxOriginListBytes = 4096;
 constexpr double kMaxDeadlineMs = 86'400'000;
@@ -147,6 +149,15 @@ Result<std::string> EncodeSetting(const std::string& key, const json& value,
                    key);
 }
 
+// A probe depends only on the model, so a table without one takes that of the built-in table.
+void AdoptTable(CalibrationTable table, ClusterSettings& settings) {
+  if (!table.routing_probe) {
+    if (const auto built_in_table = FindBuiltInCalibrationTable(table.model_hash))
+      table.routing_probe = built_in_table->routing_probe;
+  }
+  settings.calibration = std::move(table);
+}
+
 void ApplyCalibration(const std::string& value, const ModelShape& model,
                       ClusterSettings& settings) {
   settings.calibration_documents.clear();
@@ -158,7 +169,7 @@ void ApplyCalibration(const std::string& value, const ModelShape& model,
     settings.calibration = BorrowBuiltInCalibrationTable(model);
   } else if (auto table = ParseCalibrationTable(value); table && IsTableForModel(*table, model)) {
     settings.calibration_source = "uploaded";
-    settings.calibration = *std::move(table);
+    AdoptTable(*std::move(table), settings);
   } else {
     settings.calibration_source = kBuiltInCalibration;
     settings.calibration = FindBuiltInCalibrationTable(model.model_hash)
@@ -177,8 +188,16 @@ void ApplyMeasuredTable(const std::string& value, const ModelShape& model,
                                     settings.calibration.compression_steps.empty();
   if (settings.calibration_source != kMeasuredCalibration && !lacks_built_in_table) return;
   if (auto table = ParseCalibrationTable(value); table && IsTableForModel(*table, model)) {
-    settings.calibration = *std::move(table);
+    AdoptTable(*std::move(table), settings);
   }
+}
+
+void ApplyFittedProbe(const std::string& value, ClusterSettings& settings) {
+  if (settings.calibration.routing_probe || settings.calibration_source == kNoCalibration) return;
+  const json encoded_probe = json::parse(value, nullptr, /*allow_exceptions=*/false);
+  const JsonFields fields(encoded_probe, "routing probe");
+  std::shared_ptr<const RoutingProbe> probe = DecodeRoutingProbe(fields);
+  if (fields.GetStatus()) settings.calibration.routing_probe = std::move(probe);
 }
 
 double ParseStoredNumber(const std::string& value) {
@@ -220,6 +239,10 @@ std::string BuildMeasuredTableKey(std::string_view model_hash) {
   return fmt::format("{}{}{}", kSettingKeyPrefix, kMeasuredTableKeyPrefix, model_hash);
 }
 
+std::string BuildRoutingProbeKey(std::string_view model_hash) {
+  return fmt::format("{}{}{}", kSettingKeyPrefix, kRoutingProbeKeyPrefix, model_hash);
+}
+
 Status CheckCalibrationSource(const json& values, std::string_view model_name) {
   if (model_name.starts_with("random:") || !values.contains("calibration") ||
       values["calibration"] != kBorrowedCalibration) {
@@ -238,6 +261,8 @@ Status ApplySettingEntry(const std::string& registry_key, const std::string& val
     if (registry_key == BuildMeasuredTableKey(model.model_hash)) {
       ApplyMeasuredTable(value, model, settings);
     }
+  } else if (key.starts_with(kRoutingProbeKeyPrefix)) {
+    if (registry_key == BuildRoutingProbeKey(model.model_hash)) ApplyFittedProbe(value, settings);
   } else if (key == "allowed_origins") {
     settings.allowed_origins = SplitAtCommas(value == kNoOrigins ? "" : value);
   } else if (key == "time_zone") {

@@ -61,6 +61,9 @@ Result<RegistryEntries> EncodeSettings(const nlohmann::json& values, const Model
 // ApplySettingEntry needs this entry after that of "calibration", which is the order of their keys.
 std::string BuildMeasuredTableKey(std::string_view model_hash);
 
+// The same for the RoutingProbe that the cluster has fitted, which serves a table that has none.
+std::string BuildRoutingProbeKey(std::string_view model_hash);
+
 // Fails if `values` borrow a calibration table for a model with real weights.
 Status CheckCalibrationSource(const nlohmann::json& values, std::string_view model_name);
 

@@ -88,5 +88,22 @@ TEST(ClusterSettingsTest, MeasuredTableAppliesOnlyToItsModelAndUnlessAnotherIsCh
   EXPECT_EQ(count_steps(json::parse(FormatCalibrationTable(uploaded)), shape), 1);
 }
 
+TEST(ClusterSettingsTest, TableWithoutProbeTakesTheBuiltInOneOrElseTheFittedOne) {
+  const auto decode_probe = [](const ModelShape& shape, const std::string& fitted_model_hash) {
+    const json table = json::parse(FormatCalibrationTable({.model_hash = shape.model_hash}));
+    RegistryEntries entries = EncodeSettings({{"calibration", table}}, shape).value();
+    entries.emplace_back(BuildRoutingProbeKey(fitted_model_hash), EncodeRoutingProbe({}).dump());
+    EXPECT_LT(BuildMeasuredTableKey(shape.model_hash), entries[1].first);
+    return DecodeSettings(entries, shape).calibration.routing_probe;
+  };
+  EXPECT_NE(decode_probe(BuildShape("a"), "a"), nullptr);
+  EXPECT_EQ(decode_probe(BuildShape("a"), "b"), nullptr);
+  for (const CalibrationTable& table : ListBuiltInCalibrationTables()) {
+    if (table.selection_steps.empty()) continue;
+    ASSERT_NE(table.routing_probe, nullptr) << table.model_name;
+    EXPECT_EQ(decode_probe(BuildShape(table.model_hash), table.model_hash), table.routing_probe);
+  }
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -32,12 +32,13 @@ Resumable ForwardPass::Run() {
   EmbedTokens(runtime_, rows_);
   ReportTensor(TensorKind::kLayerInput, 0);
   const int layer_count = runtime_.shape.layer_count;
+  const int end_layer = options_.end_layer.value_or(runtime_.shape.GetTotalLayerCount());
   for (int layer = 0;; ++layer) {
     // One stage ends the previous layer and begins this one, while a tile's rows are in cache.
-    const bool is_past_end = layer == runtime_.shape.GetTotalLayerCount();
+    const bool is_past_end = layer == end_layer;
     const Projection projection = SelectFirstProjection(layer);
     const bool defers_queries = projection == Projection::kKeysAndValues;
-    if (layer < layer_count) ExtendCaches(layer);
+    if (layer < layer_count && !is_past_end) ExtendCaches(layer);
     const auto advance_rows = [&](const BatchRows& rows) {
       if (layer > 0) ApplyOutputAndFeedForward(runtime_, layer - 1, rows);
       if (!is_past_end) ProjectQkv(runtime_, layer, rows, projection);
@@ -76,7 +77,7 @@ Resumable ForwardPass::Run() {
     ReportTensor(TensorKind::kAttentionOutput, layer);
   }
 
-  for (int row = 0; row < rows_.GetCount(); row += kMaxLogitRowCount) {
+  for (int row = 0; !options_.end_layer && row < rows_.GetCount(); row += kMaxLogitRowCount) {
     co_yield Progress::kRunnable;
     EmitLogits(row, std::min(kMaxLogitRowCount, rows_.GetCount() - row));
   }

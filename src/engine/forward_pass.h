@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -60,6 +61,8 @@ using LogitsCallback =
 struct PassOptions {
   // False lets each layer reuse the cache memory of the previous one; no further pass can follow.
   bool keeps_layers = true;
+  // If set, the pass ends with the output of the layer before this one, and computes no logits.
+  std::optional<int> end_layer;
   // Called when the layer's keys and values are in the caches, before its attention.
   std::function<void(int layer)> on_layer_projected;
   LogitsCallback on_logits;

@@ -47,6 +47,7 @@ std::unique_ptr<KvCache> KvCache::ForkCache() const {
   for (int layer = 0; layer < shape_.layer_count; ++layer) {
     fork->chunks_.SkipLayer(layer);
     for (std::vector<KvBlock>& blocks : fork->layers_[layer].heads) {
+      if (blocks.empty()) continue;
       const KvBlock newest = std::exchange(blocks.front(), fork->AllocateBlock(layer));
       std::copy_n(newest.GetData(), KvBlock::GetByteCount(shape_.GetHeadSize(layer)),
                   blocks.front().GetData());

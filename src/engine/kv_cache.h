@@ -25,7 +25,7 @@ class KvCache {
   KvCache(Runtime& runtime, Plan plan, int begin, std::span<const int> heads = {});
 
   // Returns a cache that continues this one independently. It shares every block but the newest,
-  // so this cache must outlive it. Every layer has own rows and a decoded context.
+  // so this cache must outlive it. Every layer in use has own rows and a decoded context.
   std::unique_ptr<KvCache> ForkCache() const;
 
   const Plan& GetPlan() const { return plan_; }

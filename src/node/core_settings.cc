@@ -14,6 +14,7 @@
 #include "node/administration.h"
 #include "node/models/model_rollout.h"
 #include "node/models/warm_up.h"
+#include "selection/routing/request_router.h"
 
 namespace seqsplit {
 namespace {
@@ -55,8 +56,14 @@ MemoryBudget ComputeMemoryBudget(const NodeSettings& settings, const Model& mode
     total_bytes = ComputeDefaultBudgetBytes(ReadMemoryLimitBytes(), weight_bytes);
   }
   const int64_t engine_reserve_bytes = ComputeEngineReserveBytes(model.config, total_bytes);
+  // Only real weights have a routing probe. A budget that is too small for it still serves
+  // requests.
+  const int64_t router_bytes =
+      model.files.empty()
+          ? 0
+          : std::min(RequestRouter::EstimateMemoryBytes(model.config.shape), total_bytes / 8);
   return {.engine_reserve_bytes = engine_reserve_bytes,
-          .session_bytes = total_bytes - engine_reserve_bytes};
+          .session_bytes = total_bytes - engine_reserve_bytes - router_bytes};
 }
 
 Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeAssets& assets,

@@ -12,6 +12,7 @@
 #include "base/signals.h"
 #include "node/administration.h"
 #include "node/calibration/calibration_document_expiry.h"
+#include "node/calibration/probe_calibration.h"
 #include "node/calibration/self_calibration.h"
 #include "node/core_driver.h"
 #include "node/core_settings.h"
@@ -103,9 +104,11 @@ class RunningNode final : public Node {
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
+    router_ = std::make_shared<RequestRouter>(assets_.model, settings_.thread_count);
     selection_ = std::make_shared<SelectionService>(
         BuildSelectorLoader(event_loop_, *network_, settings_,
-                            [this](const auto& job) { embedding_exchange_->DistributeJob(job); }));
+                            [this](const auto& job) { embedding_exchange_->DistributeJob(job); }),
+        router_);
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
                                  *selection_, [this] { return DescribeShell(); }},
@@ -134,6 +137,7 @@ class RunningNode final : public Node {
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
     model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
+    probe_calibration_.emplace(GetModel(), driver_->GetCore(), GetService());
     self_calibration_ = std::make_unique<SelfCalibration>(
         SelfCalibration::Dependencies{GetModel(), driver_->GetCore(), GetService(), *selection_});
     return {};
@@ -173,6 +177,7 @@ class RunningNode final : public Node {
       model_rollout_->UpdateRegistry(GetModelIdentity());
       document_expiry_->UpdateRegistry();
       protocol_activation_->UpdateRegistry();
+      probe_calibration_->UpdateTask(perplexity_check_->IsPlausible());
       self_calibration_->UpdateJob(perplexity_check_->IsPlausible());
       deadline_check_.UpdateWarning(driver_->GetCore());
       metrics_.UpdateValues(driver_->GetView(), network_->GetTransport());
@@ -235,6 +240,7 @@ class RunningNode final : public Node {
     const std::shared_ptr<const ClusterSettings> settings = driver_->GetCore().GetSettings();
     if (settings->selection_floor || !GetModelName().starts_with("random:")) {
       selection_->StartLoading();
+      router_->PrepareProbe(settings->calibration.routing_probe);
     }
     if (const auto selector = selection_->GetLoadedSelector()) {
       model_server_->OfferEncoder(selector->GetEncoderFiles());
@@ -249,7 +255,7 @@ class RunningNode final : public Node {
         .is_idle = self.AcceptsTasks() && driver_->GetCore().IsIdle(),
         .free_bytes = std::max<int64_t>(self.memory_budget_bytes - used_bytes, 0)};
     perplexity_check_->SetResources(resources);
-    self_calibration_->SetResources(resources);
+    self_calibration_->SetResources(probe_calibration_->ClaimResources(resources));
   }
 
   void StartModelServices() {
@@ -380,6 +386,7 @@ class RunningNode final : public Node {
                              {"is_model_change_confirmed", model_rollout_->IsConfirmed()},
                              {"model_dry_run", model_dry_run_.DescribeCheck()},
                              {"model_perplexity", perplexity_check_->DescribeCheck()},
+                             {"routing_probe", probe_calibration_->DescribeProbe()},
                              {"self_calibration", self_calibration_->DescribeProgress()}};
     if (const auto agreement = FindWeightAgreement(GetModel().config.shape)) {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
@@ -457,6 +464,7 @@ class RunningNode final : public Node {
   const NodeSettings settings_;
   std::unique_ptr<StateFile> state_file_;
   NodeAssets assets_;
+  std::shared_ptr<RequestRouter> router_;
   std::shared_ptr<SelectionService> selection_;
   NodeMetrics metrics_;
   StallMonitor stall_monitor_;
@@ -474,6 +482,7 @@ class RunningNode final : public Node {
   std::optional<ModelRollout> model_rollout_;
   std::optional<ProtocolActivation> protocol_activation_;
   std::optional<CalibrationDocumentExpiry> document_expiry_;
+  std::optional<ProbeCalibration> probe_calibration_;
   std::unique_ptr<SelfCalibration> self_calibration_;
   ModelDryRun model_dry_run_;
   std::string finished_dry_run_value_;

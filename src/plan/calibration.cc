@@ -59,6 +59,7 @@ CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShap
   };
   source.model_hash = shape.model_hash;
   source.numerics_version = kNumericsVersion;
+  source.routing_probe = std::make_shared<const RoutingProbe>(BuildTimingRoutingProbe(shape));
   resample(source.head_scores);
   for (CalibratedSettings& step : source.compression_steps) {
     resample(step.compression.heads);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <span>
@@ -10,6 +11,7 @@
 #include "base/error.h"
 #include "plan/model_shape.h"
 #include "plan/plan.h"
+#include "plan/routing_probe.h"
 
 namespace seqsplit {
 
@@ -78,6 +80,7 @@ struct CalibrationTable {
   // attention. It is unmeasured if question_count is 0.
   int question_count = 0;
   double whole_document_score = 0;
+  std::shared_ptr<const RoutingProbe> routing_probe;  // Null if none has been fitted.
 };
 
 // The defaults are the starting plan.

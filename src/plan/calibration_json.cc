@@ -18,7 +18,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // Version 1 has no sample counts, lookups, selection steps or scores. Version 2 has no clusters.
-constexpr int kFormatVersion = 3;
+// Version 3 has no routing probe.
+constexpr int kFormatVersion = 4;
 constexpr const char* kCompressionStepsKey = "ladder";
 
 double GetShare(const JsonFields& fields, const std::string& key) {
@@ -113,6 +114,8 @@ Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   table.question_count = fields.Get("question_count", 0);
   if (table.question_count > 0)
     table.whole_document_score = GetShare(fields, "whole_document_score");
+  if (fields.Contains("routing_probe"))
+    table.routing_probe = DecodeRoutingProbe(fields.GetObject("routing_probe"));
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   return table;
 }
@@ -182,6 +185,7 @@ std::string FormatCalibrationTable(const CalibrationTable& table) {
     json["question_count"] = table.question_count;
     json["whole_document_score"] = table.whole_document_score;
   }
+  if (table.routing_probe) json["routing_probe"] = EncodeRoutingProbe(*table.routing_probe);
   constexpr int kMeasurementDepth = 4;
   return FormatIndented(json, kMeasurementDepth, "") + "\n";
 }
@@ -209,12 +213,15 @@ Result<CalibrationTable> ReadCalibrationTable(const std::string& path, const Mod
 }
 
 std::vector<CalibrationTable> ListBuiltInCalibrationTables() {
-  std::vector<CalibrationTable> tables;
-  for (const auto& json : nlohmann::json::parse(GetBuiltInCalibrationTablesJson())) {
-    if (json.at("numerics_version") == kNumericsVersion)
-      tables.push_back(DecodeTable(json).value());
-  }
-  return tables;
+  static const std::vector<CalibrationTable> kTables = [] {
+    std::vector<CalibrationTable> tables;
+    for (const auto& json : nlohmann::json::parse(GetBuiltInCalibrationTablesJson())) {
+      if (json.at("numerics_version") == kNumericsVersion)
+        tables.push_back(DecodeTable(json).value());
+    }
+    return tables;
+  }();
+  return kTables;
 }
 
 std::optional<CalibrationTable> FindBuiltInCalibrationTable(const std::string& model_hash) {

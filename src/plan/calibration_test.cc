@@ -130,7 +130,7 @@ TEST(CalibrationTest, ParserNamesTheInvalidField) {
     const auto result = ParseCalibrationTable(json.dump());
     return result ? "" : result.error().message;
   };
-  EXPECT_THAT(parse_with("/format_version", 4), HasSubstr("format_version is 4"));
+  EXPECT_THAT(parse_with("/format_version", 5), HasSubstr("format_version is 5"));
   EXPECT_THAT(parse_with("/ladder/0/measurements/0/accuracy", 1.5), HasSubstr("[0, 1]"));
   EXPECT_THAT(parse_with("/ladder/0/row_bit_counts", {5}),
               HasSubstr("ladder[0].segment_token_counts must be as long as row_bit_counts"));

@@ -1,7 +1,6 @@
-seqsplit_add_module(selection DEPENDS seqsplit_model seqsplit_plan Boost::headers PkgConfig::pcre2
-                                      PkgConfig::utf8proc)
-seqsplit_embed_file(seqsplit_selection GetRequestExamplesText request_examples.txt)
-seqsplit_embed_file(seqsplit_selection GetRequestWordsText request_words.txt)
+seqsplit_add_module(selection WITH_SUBDIRECTORIES DEPENDS seqsplit_engine Boost::headers
+                                                          PkgConfig::pcre2 PkgConfig::utf8proc)
+seqsplit_embed_file(seqsplit_selection GetScopePromptText routing/scope_prompt.txt)
 # At -O2, g++ 12 does not vectorise the loops over a row.
-set_source_files_properties(request_classifier.cc sentence_encoder.cc text_embedding.cc
+set_source_files_properties(sentence_encoder.cc text_embedding.cc
                             PROPERTIES COMPILE_OPTIONS -O3)

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "selection/routing/text_end_scan.h"
+
 namespace seqsplit {
 
 // Shorter text is not searched, and without a label it is no document.
@@ -21,21 +23,19 @@ struct MessageDocument {
 // Views of a user message, in its order.
 struct MessageParts {
   std::vector<MessageDocument> documents;
-  std::vector<std::string_view> requests;
+  std::vector<std::string_view> requests;  // Some can be in an uncertain end of a document.
   // Text that is no part of `requests` can be a part of the question.
   bool has_uncertain_question = false;
 };
 
 // Separates the questions and instructions of `message` from its documents. Each of `files`, which
 // are views of it in order, is one document. The other text has a document if a label such as
-// "Question:" follows it, or if it is long. A line "Document: NAME" starts a further one there.
-MessageParts SplitMessage(std::string_view message, std::span<const std::string_view> files = {});
+// "Question:" follows it, or if it is long. A line "Document: NAME" starts a further one there, and
+// ScanTextEnd examines each end that no such line declares.
+MessageParts SplitMessage(std::string_view message, std::span<const std::string_view> files = {},
+                          const LineClassifier& classify_lines = {});
 
-// Returns the sentences of `request` that say what to find: without labels such as "Question:" and
-// without instructions about the form of the answer.
-std::vector<std::string> ListQuestionSentences(std::string_view request);
-
-// Returns the paragraphs of `text` that ask or instruct.
-std::string ExtractRequestParagraphs(std::string_view text);
+// Returns `request` without labels such as "Question:".
+std::string RemoveQuestionLabels(std::string_view request);
 
 }  // namespace seqsplit

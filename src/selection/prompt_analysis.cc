@@ -151,8 +151,9 @@ std::string_view DescribeSelectability(Selectability selectability) {
     case Selectability::kUncertainQuestion:
       return "text besides the question, such as the system message, can ask for more";
     case Selectability::kUncertainScope:
-      return "the question may be about the whole document; name its clause or use that clause's "
-             "words";
+      return R"(the question may be about the whole document; name its clause, or send "scope": "passages")";
+    case Selectability::kNoProbe:
+      return R"(the model has no routing probe, so selection needs "scope": "passages")";
     case Selectability::kTooLarge:
       return "the prompt has over 1 MiB of documents or over 64 turns";
   }
@@ -217,7 +218,8 @@ std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   std::vector<SourcePassage> sources;
   if (GetSelectability() != Selectability::kSelectable &&
       GetSelectability() != Selectability::kUncertainQuestion &&
-      GetSelectability() != Selectability::kUncertainScope) {
+      GetSelectability() != Selectability::kUncertainScope &&
+      GetSelectability() != Selectability::kNoProbe) {
     return sources;
   }
   if (prompt_->searches.empty()) return sources;

@@ -19,6 +19,7 @@ enum class Selectability {
   kWholeDocumentRequest,  // A summary, table, complete list, comparison or review.
   kUncertainQuestion,     // The prompt has sources and repeated passages.
   kUncertainScope,        // The question may be about the whole document. The prompt has both too.
+  kNoProbe,               // Nothing classifies the request. The prompt has both too.
   kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
 };
 

@@ -34,8 +34,8 @@ void AppendMessage(const DecodedPrompt& prompt, const MessageParts& parts, size_
         !is_declared && text.size() < std::min(kMaxFactByteCount, max_byte_count);
     const TokenRange range{prompt.FindPosition(text.begin()), prompt.FindPosition(text.end())};
     turn.documents.push_back({range, may_be_facts ? text.size() : front.size(), back.size()});
-    turn.instructions += ExtractRequestParagraphs(may_be_facts ? text : front);
-    turn.instructions += ExtractRequestParagraphs(back);
+    if (!is_declared) turn.outer_text.append(GetOutermostBlock(text, TextEnd::kFront)) += '\n';
+    if (!back.empty()) turn.outer_text.append(GetOutermostBlock(text, TextEnd::kBack)) += '\n';
     turn.passage_position = range.end;
   }
 }
@@ -80,15 +80,17 @@ PromptMessage LocatePromptMessage(std::string role, ByteRange printed_range,
   return message;
 }
 
-MessageParts SplitPromptMessage(const DecodedPrompt& prompt, const PromptMessage& message) {
+MessageParts SplitPromptMessage(const DecodedPrompt& prompt, const PromptMessage& message,
+                                const LineClassifier& classify_lines) {
   std::vector<std::string_view> files;
   files.reserve(message.file_ranges.size());
   for (const ByteRange file : message.file_ranges) files.push_back(prompt.GetBytes(file));
-  return SplitMessage(prompt.GetBytes(message.range), files);
+  return SplitMessage(prompt.GetBytes(message.range), files, classify_lines);
 }
 
 std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
-                                    std::span<const PromptMessage> messages) {
+                                    std::span<const PromptMessage> messages,
+                                    const LineClassifier& classify_lines) {
   const std::vector<PromptMessage> raw_messages = ListRawMessages(prompt);
   if (messages.empty()) messages = raw_messages;
   std::vector<UserTurn> turns;
@@ -108,10 +110,10 @@ std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
       turns.push_back({.passage_position = prompt.FindPosition(text.begin())});
     }
     turns.back().end_position = prompt.FindPosition(text.end());
-    AppendMessage(prompt, SplitPromptMessage(prompt, message), max_document_byte_count,
-                  turns.back());
+    AppendMessage(prompt, SplitPromptMessage(prompt, message, classify_lines),
+                  max_document_byte_count, turns.back());
   }
-  if (!turns.empty()) turns.back().instructions += system_text;
+  if (!turns.empty()) turns.back().system_text = std::move(system_text);
   return turns;
 }
 

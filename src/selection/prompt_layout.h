@@ -47,7 +47,8 @@ PromptMessage LocatePromptMessage(std::string role, ByteRange printed_range,
                                   size_t omitted_byte_count);
 
 // Returns the parts of `message`, as views of the prompt's text, which may end inside it.
-MessageParts SplitPromptMessage(const DecodedPrompt& prompt, const PromptMessage& message);
+MessageParts SplitPromptMessage(const DecodedPrompt& prompt, const PromptMessage& message,
+                                const LineClassifier& classify_lines = {});
 
 struct DocumentRange {
   TokenRange range;
@@ -59,9 +60,9 @@ struct DocumentRange {
 // The user messages between two answers.
 struct UserTurn {
   std::vector<DocumentRange> documents;
-  std::string request;  // Its questions and instructions, one part a line. Can be empty.
-  // What else can state a task: the system messages, and requests at the ends of its documents.
-  std::string instructions;
+  std::string request;      // Its questions and instructions, one part a line. Can be empty.
+  std::string outer_text;   // The first and last paragraphs of its documents that are no files.
+  std::string system_text;  // Only the last turn has it.
   bool has_uncertain_question = false;  // See MessageParts.
   // Where passages of documents are inserted: after the turn's last document if it has one, and
   // otherwise before its text.
@@ -72,6 +73,7 @@ struct UserTurn {
 // A tool call and its result end no turn. Without `messages`, a prompt whose only control tokens
 // are at its start is one user message.
 std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
-                                    std::span<const PromptMessage> messages);
+                                    std::span<const PromptMessage> messages,
+                                    const LineClassifier& classify_lines = {});
 
 }  // namespace seqsplit

@@ -4,6 +4,7 @@
 
 #include "selection/message_parts.h"
 #include "selection/test_support.h"
+#include "selection/turn_questions.h"
 
 namespace seqsplit {
 namespace {
@@ -54,13 +55,33 @@ TEST(MessagePartsTest, SeparatesQuestionFromDocumentAndInstructions) {
         "You are a paralegal. Use only the text.\n\nWho pays the rent?\n\nContract:\n" + lease,
         "Here is a lease:\n\n" + lease + "\n\nWho pays the rent?",
         "Question: Who pays the rent?\n\n" + lease, one_line_lease + " Who pays the rent?"}) {
-    const MessageParts parts = SplitMessage(message);
+    const MessageParts parts = SplitMessage(message, {}, BuildFakeRouting().classify_lines);
     ASSERT_EQ(parts.documents.size(), 1);
     EXPECT_THAT(parts.documents[0].text,
                 AllOf(HasSubstr("Harbour"), HasSubstr("the cover."), Not(HasSubstr("Who pays"))));
     std::string request;
     for (const std::string_view part : parts.requests) request.append(part) += '\n';
     EXPECT_THAT(ListQuestionSentences(request), ElementsAre("Who pays the rent?"));
+  }
+}
+
+TEST(MessagePartsTest, ClassifiesNoLineOfAFileOrOfTheQuestionAfterIt) {
+  const std::string lease = BuildLeaseText();
+  const std::string question = "\n\nQuestion: Does this differ?\n\n" + BuildFillerSections(1, 60);
+  const std::string message = lease + question;
+  const std::string_view file = std::string_view(message).substr(0, lease.size());
+  testing::StrictMock<testing::MockFunction<LineClassifier>> classify_lines;
+  EXPECT_THAT(SplitMessage(message, {&file, 1}, classify_lines.AsStdFunction()).requests,
+              ElementsAre(question));
+}
+
+TEST(MessagePartsTest, TextOfOnlyRequestsOrSpacesLeavesNoDocumentText) {
+  std::string questions;
+  while (questions.size() < 3000) questions += std::string(90, 'a') + "?\n\n";
+  for (const std::string& message : {questions, std::string(3000, ' ')}) {
+    for (const auto& document :
+         SplitMessage(message, {}, BuildFakeRouting().classify_lines).documents)
+      EXPECT_THAT(document.text, Not(HasSubstr("a")));
   }
 }
 

@@ -71,6 +71,16 @@ std::shared_ptr<Selector> SelectionService::GetLoadedSelector() {
   return selector_.value_or(nullptr);
 }
 
+RoutingOptions SelectionService::BuildRoutingOptions(
+    const std::shared_ptr<const RoutingProbe>& probe, const std::string& embedding_scope) {
+  return router_ ? router_->BuildRoutingOptions(probe, embedding_scope) : RoutingOptions();
+}
+
+void SelectionService::EraseScope(const std::string& embedding_scope) {
+  if (const auto selector = selector_.value_or(nullptr)) selector->EraseScope(embedding_scope);
+  if (router_) router_->EraseScope(embedding_scope);
+}
+
 void SelectionService::NoteScopeUse(const std::string& principal,
                                     const std::string& embedding_scope,
                                     Clock::time_point request_time) {
@@ -78,19 +88,17 @@ void SelectionService::NoteScopeUse(const std::string& principal,
   scopes_by_principal_[principal].insert(embedding_scope);
   const auto erasure = erasure_times_.find(principal);
   if (erasure != erasure_times_.end() && erasure->second >= request_time)
-    selector_.value()->EraseScope(embedding_scope);
+    EraseScope(embedding_scope);
 }
 
 void SelectionService::EraseEmbeddings(const std::string& principal,
                                        const std::string& cache_scope) {
   const std::scoped_lock lock(mutex_);
   erasure_times_[principal] = std::max(erasure_times_[principal], Clock::now());
-  const std::shared_ptr<Selector> selector = selector_.value_or(nullptr);
-  if (!selector) return;
   const auto used = scopes_by_principal_.extract(principal);
   std::set<std::string> scopes = used ? std::move(used.mapped()) : std::set<std::string>();
   scopes.insert(cache_scope.empty() ? principal : cache_scope);
-  for (const std::string& scope : scopes) selector->EraseScope(scope);
+  for (const std::string& scope : scopes) EraseScope(scope);
 }
 
 void SelectionService::HandlePurge(const std::string& principal) {
@@ -107,13 +115,12 @@ void SelectionService::ScheduleErasure(const std::string& embedding_scope) {
 }
 
 void SelectionService::EraseIdleEmbeddings(Clock::duration max_idle_time) {
-  const auto selector = GetLoadedSelector();
-  if (!selector) return;
-  selector->EraseIdleEmbeddings(max_idle_time);
+  if (const auto selector = GetLoadedSelector()) selector->EraseIdleEmbeddings(max_idle_time);
+  if (router_) router_->EraseEntriesUnusedSince(Clock::now() - max_idle_time);
   const std::scoped_lock lock(mutex_);
   std::erase_if(erasure_times_by_scope_, [&](const auto& entry) {
     const bool is_due = Clock::now() >= entry.second;
-    if (is_due) selector->EraseScope(entry.first);
+    if (is_due) EraseScope(entry.first);
     return is_due;
   });
 }

@@ -10,19 +10,22 @@
 #include <stop_token>
 #include <string>
 
+#include "selection/routing/request_router.h"
 #include "selection/selector.h"
 
 namespace seqsplit {
 
-// A node's Selector, which is loaded when it is first needed, and the scopes in which each
-// principal has embeddings. Thread-safe. The destructor waits for a load in progress.
+// A node's Selector, which is loaded when it is first needed, its RequestRouter, and the scopes in
+// which each principal has embeddings. Thread-safe. The destructor waits for a load in progress.
 class SelectionService {
  public:
   using Clock = std::chrono::steady_clock;
 
   using Loader = std::function<Result<std::shared_ptr<Selector>>(const std::stop_token& stop)>;
 
-  explicit SelectionService(Loader load_selector) : load_selector_(std::move(load_selector)) {}
+  // Without `router`, no request is classified.
+  explicit SelectionService(Loader load_selector, std::shared_ptr<RequestRouter> router = nullptr)
+      : load_selector_(std::move(load_selector)), router_(std::move(router)) {}
   explicit SelectionService(const SelectorOptions& options);
 
   // Starts the first load on another thread, or repeats a load that failed a minute ago.
@@ -41,7 +44,11 @@ class SelectionService {
   // Returns null unless a load has succeeded.
   std::shared_ptr<Selector> GetLoadedSelector();
 
-  // Call it after each call of the Selector that embeds a text of `principal` in `embedding_scope`.
+  // See RequestRouter::BuildRoutingOptions. Its cached logits are erased with the embeddings.
+  RoutingOptions BuildRoutingOptions(const std::shared_ptr<const RoutingProbe>& probe,
+                                     const std::string& embedding_scope);
+
+  // Call it after embedding or classifying a text of `principal` in `embedding_scope`.
   // It erases the scope if the principal is purged, or has had an erasure since `request_time`.
   void NoteScopeUse(const std::string& principal, const std::string& embedding_scope,
                     Clock::time_point request_time);
@@ -55,9 +62,12 @@ class SelectionService {
   void EraseIdleEmbeddings(Clock::duration max_idle_time);
 
  private:
+  // These two require `mutex_`.
   void LaunchLoadIfDue();
+  void EraseScope(const std::string& embedding_scope);
 
   const Loader load_selector_;
+  const std::shared_ptr<RequestRouter> router_;
   std::stop_source stop_source_;
   std::mutex mutex_;
   Result<std::shared_ptr<Selector>> selector_;  // Null until the first load has ended.

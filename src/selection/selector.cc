@@ -1,6 +1,7 @@
 #include "selection/selector.h"
 
 #include <algorithm>
+#include <future>
 #include <mutex>
 #include <utility>
 
@@ -21,6 +22,8 @@ constexpr int kOpeningByteCount = 350;
 // These bound the time and the memory of one call.
 constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
 constexpr size_t kMaxTurnCount = 64;
+// A longer prompt is embedded only once it is known to need that, which then adds a small share.
+constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
 
 // The sentences of a prompt's documents. The first three members have one element for each.
 struct DocumentSentences {
@@ -80,6 +83,18 @@ std::expected<DocumentSentences, Selectability> SplitDocuments(const DecodedProm
   return result;
 }
 
+Selectability DecideSelectability(const UserTurn& turn, const TurnQuestion& question,
+                                  const RoutingOptions& routing) {
+  if (question.queries.empty()) return Selectability::kNoQuestion;
+  if (routing.forces_passages) return Selectability::kSelectable;
+  if (!routing.classify_requests) return Selectability::kNoProbe;
+  if (question.scope == RequestScope::kWholeDocument) return Selectability::kWholeDocumentRequest;
+  if (question.scope == RequestScope::kUncertain) return Selectability::kUncertainScope;
+  return turn.has_uncertain_question || MayInstructWholeDocumentTask(turn.system_text, routing)
+             ? Selectability::kUncertainQuestion
+             : Selectability::kSelectable;
+}
+
 }  // namespace
 
 struct Selector::State {
@@ -88,7 +103,6 @@ struct Selector::State {
         std::vector<ModelFile> encoder_files, const SelectorOptions& options)
       : pool(std::move(thread_pool)),
         encoder(std::move(sentence_encoder)),
-        classifier(*pool, *encoder),
         cache(options.cache_byte_count),
         files(std::move(encoder_files)),
         selects_for_every_request(options.selects_for_every_request),
@@ -111,7 +125,6 @@ struct Selector::State {
   std::mutex pool_mutex;  // A second caller of the pool would run on one thread.
   std::unique_ptr<ThreadPool> pool;
   std::shared_ptr<const SentenceEncoder> encoder;
-  RequestClassifier classifier;
   EmbeddingCache cache;
   std::vector<ModelFile> files;
   bool selects_for_every_request = false;
@@ -124,20 +137,12 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            const RoutingOptions& routing, AnalyzedPrompt& result) {
   auto documents = SplitDocuments(prompt, turns);
   if (!documents) return documents.error();
-  std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, classifier, turns);
-  if (routing.forces_passages) questions.back().scope = RequestScope::kClause;
+  const std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, routing, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
-  const bool is_uncertain =
-      !routing.forces_passages &&
-      (turns.back().has_uncertain_question || NamesWholeDocumentTask(turns.back().instructions));
-  const Selectability selectability =
-      is_searched(questions.back())
-          ? (is_uncertain ? Selectability::kUncertainQuestion : Selectability::kSelectable)
-      : questions.back().queries.empty() ? Selectability::kNoQuestion
-                                         : Selectability::kWholeDocumentRequest;
+  const Selectability selectability = DecideSelectability(turns.back(), questions.back(), routing);
   if (std::ranges::none_of(questions, is_searched)) return selectability;
 
   const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, *documents);
@@ -160,13 +165,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
 
   result.sentences = std::move(documents->prompt_sentences);
   result.searches = std::move(searches);
-  if (selectability != Selectability::kSelectable || selects_for_every_request)
-    return selectability;
-  const bool is_about_clause =
-      questions.back().scope == RequestScope::kClause ||
-      (questions.back().scope == RequestScope::kProbablyClause &&
-       ranker->HasLocalSubject(ExtractSubject(questions.back().queries.front().text)));
-  return is_about_clause ? Selectability::kSelectable : Selectability::kUncertainScope;
+  return selectability;
 }
 
 Selector::Selector(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -195,13 +194,21 @@ std::shared_ptr<Selector> Selector::ShareEncoder(const SelectorOptions& options)
 
 PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
                                        std::span<const PromptMessage> messages,
-                                       const std::string& cache_scope,
-                                       const RoutingOptions& routing) {
+                                       const std::string& cache_scope, RoutingOptions routing) {
+  routing.forces_passages |= state_->selects_for_every_request;
+  // The probe moves only a document's ends, so nearly all of its sentences can be embedded
+  // meanwhile.
+  std::future<void> embedding;
+  if (routing.classify_lines && prompt.size() <= kMaxEagerEmbeddingTokenCount) {
+    embedding = std::async(std::launch::async,
+                           [&] { EmbedDocuments(tokenizer, prompt, messages, cache_scope); });
+  }
   const DecodedPrompt decoded(tokenizer, prompt);
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
                         .gap_tokens = tokenizer.EncodeText(kGapMarker).value()};
   result.selectability =
-      state_->SearchTurns(decoded, ListUserTurns(decoded, messages), cache_scope, routing, result);
+      state_->SearchTurns(decoded, ListUserTurns(decoded, messages, routing.classify_lines),
+                          cache_scope, routing, result);
   return PromptAnalysis(std::make_shared<const AnalyzedPrompt>(std::move(result)));
 }
 

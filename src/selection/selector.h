@@ -45,11 +45,10 @@ class Selector {
   std::shared_ptr<Selector> ShareEncoder(const SelectorOptions& options) const;
 
   // `prompt` is a whole prompt from `tokenizer`, with no ranges applied; see ListUserTurns for
-  // `messages`. Calls share cached embeddings only if their `cache_scope` is equal. Documents are
-  // embedded only if the result has sources.
+  // `messages`. Calls share cached embeddings only if their `cache_scope` is equal.
   PromptAnalysis AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
                                std::span<const PromptMessage> messages,
-                               const std::string& cache_scope, const RoutingOptions& routing = {});
+                               const std::string& cache_scope, RoutingOptions routing = {});
 
   // Caches the embeddings of the documents in a result of Tokenizer::EncodeChatPrefix.
   void EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenId> prompt_prefix,

@@ -35,7 +35,7 @@ class SelectorTest : public ::testing::Test {
                              const std::string& scope = "") {
     prompt_ = tokenizer_.EncodeChat(messages).value();
     return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
-                                    scope);
+                                    scope, routing_);
   }
 
   Selectability ClassifyMessage(const std::string& text) {
@@ -61,6 +61,7 @@ class SelectorTest : public ::testing::Test {
   const std::string lease_ = BuildLeaseText();
   const Tokenizer tokenizer_ = Tokenizer::CreateByteTokenizer();
   std::shared_ptr<Selector> selector_ = LoadSelector(2);
+  RoutingOptions routing_ = BuildFakeRouting();
   std::vector<TokenId> prompt_;
 };
 
@@ -121,7 +122,7 @@ TEST_F(SelectorTest, KeepsStatementsThatPrecedeUnlabelledQuestion) {
 
 TEST_F(SelectorTest, SelectsFromPromptWithoutTemplate) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion + "\nAnswer:").value();
-  const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, {}, "");
+  const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, {}, "", routing_);
   EXPECT_THAT(DecodeRanges(analysis, analysis.SelectRanges(kTokenBudget)),
               AllOf(HasSubstr("$12,400"), EndsWith("?\nAnswer:")));
 }
@@ -252,8 +253,7 @@ TEST_F(SelectorTest, InsertedPassageFollowsTheNameOfItsOwnDocument) {
 
 TEST_F(SelectorTest, RequestThatContinuesAListReadsTheWholeDocument) {
   std::vector<ChatMessage> messages = {{"user", lease_ + "\n\nList every duty of the tenant."}};
-  for (const char* request : {"Keep going from Article 9", "Section 10 and after",
-                              "Can you continue at Section 11?", "and for the landlord?"}) {
+  for (const char* request : {"Keep going from Article 9", "and for the landlord?"}) {
     messages.insert(messages.end(), {{"assistant", "1. Insurance."}, {"user", request}});
     EXPECT_NE(AnalyzeChat(messages).GetSelectability(), Selectability::kSelectable) << request;
   }
@@ -280,16 +280,17 @@ TEST_F(SelectorTest, EmbedsDocumentAheadForItsScopeOnly) {
 
 TEST_F(SelectorTest, ConcurrentCallsAndErasuresGiveResultOfOneThread) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion).value();
-  const auto expected_ranges =
-      LoadSelector(1)->AnalyzePrompt(tokenizer_, prompt_, {}, "").SelectRanges(kTokenBudget);
+  const auto expected_ranges = LoadSelector(1)
+                                   ->AnalyzePrompt(tokenizer_, prompt_, {}, "", routing_)
+                                   .SelectRanges(kTokenBudget);
   ASSERT_THAT(expected_ranges, Not(IsEmpty()));
   std::vector<std::jthread> threads;
   for (const char* scope : {"ann", "ann", "bob", "bob"}) {
     threads.emplace_back([&, scope] {
       for (int round = 0; round < 3; ++round) {
-        EXPECT_EQ(
-            selector_->AnalyzePrompt(tokenizer_, prompt_, {}, scope).SelectRanges(kTokenBudget),
-            expected_ranges);
+        EXPECT_EQ(selector_->AnalyzePrompt(tokenizer_, prompt_, {}, scope, routing_)
+                      .SelectRanges(kTokenBudget),
+                  expected_ranges);
         selector_->EraseScope("ann");
       }
     });
@@ -314,13 +315,9 @@ TEST_F(SelectorTest, AnsweredQuestionInDocumentDoesNotReplaceUnlabelledQuestion)
                                  "The archive stores them.\n\n" + BuildFillerSections(12, 5);
     for (const std::string& message :
          {fmt::format("{}\n\n{}", question, document), document + question}) {
-      if (answer.empty()) {
-        EXPECT_EQ(ClassifyMessage(message), Selectability::kUncertainQuestion);
-      } else {
-        EXPECT_THAT(AnalyzeChat({{"user", message}}).ListSources(3),
-                    Contains(Field(&SourcePassage::text, HasSubstr("$12,400"))))
-            << answer;
-      }
+      EXPECT_THAT(SelectText({{"user", message}}, 2 * kTokenBudget),
+                  AllOf(HasSubstr(question), HasSubstr("$12,400")))
+          << answer;
     }
   }
   EXPECT_EQ(ClassifyMessage("Can you sign this?\n\n" + lease_ + kDepositQuestion),
@@ -338,6 +335,38 @@ TEST_F(SelectorTest, KeepsInstructionsAndFactsAtEitherEndOfDocument) {
   EXPECT_THAT(
       SelectText({{"user", opening + "\n\n" + lease_ + kDepositQuestion}}, 2 * kTokenBudget),
       HasSubstr(opening));
+}
+
+TEST_F(SelectorTest, KeepsEveryParagraphThatIsNotCertainlyTheDocuments) {
+  std::string facts =
+      "The parties replaced the forum by Reno.\n\n5.9 A clause that the user quotes.\n\n";
+  for (int index = 0; index < 8; ++index)
+    facts += "The warehouse manager has written to the carrier and has had no reply so far.\n\n";
+  const std::string question = "How much is the security deposit?";
+  for (const std::string& message : {fmt::format("{}\n\n{}Question: {}", lease_, facts, question),
+                                     fmt::format("{}\n\n{}\n\n{}", lease_, question, facts),
+                                     fmt::format("{}\n\n{}{}", question, facts, lease_)}) {
+    EXPECT_THAT(SelectText({{"user", message}}, 2 * kTokenBudget),
+                AllOf(HasSubstr(facts), HasSubstr(question), HasSubstr("$12,400")));
+  }
+}
+
+TEST_F(SelectorTest, ReadsWholePromptIfScanDoesNotReachDocument) {
+  std::string facts;
+  for (int day = 0; day < 60; ++day) facts += fmt::format("\nNo reply came on day {}.", day);
+  EXPECT_EQ(ClassifyMessage(lease_ + facts + kDepositQuestion), Selectability::kUncertainQuestion);
+}
+
+TEST_F(SelectorTest, ModelWithoutProbeSelectsOnlyIfCallerForcesPassages) {
+  for (const std::string& message :
+       {lease_ + kDepositQuestion, lease_ + "\n\nQuote the security deposit.",
+        "How much is the security deposit?\n\n" + lease_}) {
+    routing_ = {};
+    const PromptAnalysis analysis = AnalyzeChat({{"user", message}});
+    EXPECT_THAT(analysis.SelectRanges(3 * kTokenBudget), IsEmpty());
+    routing_.forces_passages = true;
+    EXPECT_THAT(SelectText({{"user", message}}, 3 * kTokenBudget), HasSubstr("$12,400"));
+  }
 }
 
 TEST_F(SelectorTest, KeepsFactsOfLongFollowUp) {

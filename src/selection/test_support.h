@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "selection/prompt_layout.h"
+#include "selection/routing/routing_options.h"
+#include "selection/text_pattern.h"
 
 namespace seqsplit {
 
@@ -50,6 +52,33 @@ inline std::string BuildLeaseText(std::string_view landlord_name = "Harbour Esta
          "10.1 The figure in Section 5.1 is deleted and replaced with $15,900 in all cases.\n\n" +
          BuildFillerSections(11, 10) +
          "Signed by both parties on the date that is written on the cover.";
+}
+
+// Stands in for a probe. Only the lines of the functions above are a document's.
+inline RoutingOptions BuildFakeRouting() {
+  static const TextPattern kDocumentLine(
+      R"(^(?:\d+\.\d+ |LEASE|This Lease|Signed by|Document: |</?document>|Contract:))");
+  static const TextPattern kWholeDocumentTask("(?i)summarize|list every|a table|compare");
+  static const TextPattern kContinuation("^and |Keep going");
+  const auto classify_lines = [](std::span<const std::string_view> lines) {
+    std::vector<LineRole> roles;
+    for (const std::string_view line : lines) {
+      roles.push_back(line.ends_with('?') || kWholeDocumentTask.OccursIn(line) ? LineRole::kRequest
+                      : kDocumentLine.OccursIn(line)                           ? LineRole::kDocument
+                                                     : LineRole::kUncertain);
+    }
+    return roles;
+  };
+  const auto classify_requests = [](std::span<const std::string> texts) {
+    std::vector<RequestClass> classes;
+    for (const std::string& text : texts) {
+      classes.push_back({.scope = kWholeDocumentTask.OccursIn(text) ? RequestScope::kWholeDocument
+                                                                    : RequestScope::kPassages,
+                         .is_continuation = kContinuation.OccursIn(text)});
+    }
+    return classes;
+  };
+  return {classify_lines, classify_requests};
 }
 
 }  // namespace seqsplit

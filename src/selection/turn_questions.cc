@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "selection/message_parts.h"
+#include "selection/routing/probe_features.h"
 #include "selection/text_pattern.h"
 
 namespace seqsplit {
@@ -12,64 +15,31 @@ namespace {
 constexpr double kDependentContextWeight = 0.7;
 constexpr double kIndependentContextWeight = 0.15;
 constexpr size_t kMaxSentenceEmbeddingCount = 8;
+// Without a classifier, a shorter follow-up takes its topic from the earlier question.
+constexpr size_t kMinIndependentRequestByteCount = 24;
+constexpr size_t kInstructionChunkByteCount = 800;
+constexpr size_t kInstructionOverlapByteCount = 100;
+constexpr size_t kMaxInstructionByteCount = 8 * kInstructionChunkByteCount;
 
-bool ContinuesEarlierQuestion(std::string_view question) {
-  static const TextPattern kContinuation(
-      R"((?i)^\W*(?:(?:and|or|same|(?:what|how) about|what if)\b(?:\W+\w++){0,5})"
-      R"(|(?:(?:by|to|for) )?(?:whom?|when|where|why|how (?:long|much|many|often|soon))\b)"
-      R"((?:(?:\W+\w++){0,3}\W+(?:it|that|they|them|those))?)\W*$)");
-  return kContinuation.OccursIn(question);
-}
-
-bool DependsOnEarlierQuestion(std::string_view question) {
-  static const TextPattern kReference(
-      R"((?i)^\W*(?:and|but|so|what if)\b|\b(?:they|them|those|such|else)\b)"
-      R"(|\b(?:it|that|this|one|then|so)\W*$)");
-  return ContinuesEarlierQuestion(question) || kReference.OccursIn(question);
-}
-
-// After a summary or a list, an instruction such as "Keep going from Article 9" continues that
-// task.
-bool MayContinueTask(std::string_view request) {
-  static const TextPattern kQuestion(
-      R"((?i)\?|^\W*(?:wh(?:o|om|ose|at|ich|en|ere|y)|how|is|are|does|can|may|must)\b)");
-  static const TextPattern kContinuation(
-      R"((?i)\b(?:keep (?:going|on)|(?:go|carry|move) on|pick (?:it )?up|onwards?|the (?:rest|same))"
-      R"(|(?:you|please) (?:continue|resume|proceed|finish|do)|(?:next|remaining|other|later) (?:\w+ )?(?:sections|articles|clauses|ones))\b)"
-      R"(|^\W*(?:continue|resume|proceed|finish|next|now)\b)");
-  return !kQuestion.OccursIn(request) || kContinuation.OccursIn(request);
-}
-
-// `sentences` are those of the first query. `previous_scope` is that of the question before it.
-RequestScope ClassifyTurn(const RequestClassifier& classifier, std::span<const Query> queries,
-                          std::span<const std::string> sentences, RequestScope previous_scope) {
-  const auto classify_query = [&](const Query& query) {
-    return classifier.ClassifyRequest(query.text, query.embeddings.front());
-  };
-  const Query& query = queries.front();
-  // "And for the tenant?" asks for a list if the question before it did, and says nothing by
-  // itself.
-  if (ContinuesEarlierQuestion(query.text))
-    return std::max(previous_scope, classify_query(queries.back()));
-  RequestScope scope = classify_query(query);
-  if (DependsOnEarlierQuestion(query.text)) {
-    // The earlier question supplies the subject that this one lacks.
-    const RequestScope joined_scope = classify_query(queries.back());
-    scope = scope == RequestScope::kProbablyClause ? joined_scope : std::max(scope, joined_scope);
-  }
-  bool is_uncertain = previous_scope >= RequestScope::kUncertain && MayContinueTask(query.text);
-  // One question about a clause must not decide for another question beside it.
-  if (std::ranges::count(query.text, '?') > 1) {
-    const auto embeddings = std::span(query.embeddings).subspan(1);
-    for (size_t index = 0; index < embeddings.size(); ++index) {
-      const std::string& sentence = sentences.last(embeddings.size())[index];
-      is_uncertain =
-          is_uncertain ||
-          (sentence.contains('?') && !ContinuesEarlierQuestion(sentence) &&
-           classifier.ClassifyRequest(sentence, embeddings[index]) >= RequestScope::kUncertain);
+std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
+                                        const RequestClassifier& classify_requests) {
+  std::vector<RequestClass> classes =
+      classify_requests ? classify_requests(requests) : std::vector<RequestClass>(requests.size());
+  const RequestClass* previous_class = nullptr;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (requests[index].empty()) continue;
+    RequestClass& result = classes[index];
+    if (!classify_requests)
+      result.is_continuation = requests[index].size() < kMinIndependentRequestByteCount;
+    if (previous_class == nullptr) {
+      result.is_continuation = false;
+    } else if (result.is_continuation) {
+      // "And for the tenant?" asks for a list if the request before it did.
+      result = {previous_class->scope, previous_class->kind, /*is_continuation=*/true};
     }
+    previous_class = &result;
   }
-  return is_uncertain ? std::max(scope, RequestScope::kUncertain) : scope;
+  return classes;
 }
 
 Query BuildQuery(std::span<const std::string> sentences, double weight,
@@ -86,47 +56,75 @@ Query BuildQuery(std::span<const std::string> sentences, double weight,
 }  // namespace
 
 std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
-                                            const RequestClassifier& classifier,
+                                            const RoutingOptions& routing,
                                             std::span<const UserTurn> turns) {
+  std::vector<std::string> requests;
+  for (const UserTurn& turn : turns) {
+    const bool uses_outer_text = turn.request.empty() && routing.forces_passages;
+    requests.push_back(RemoveQuestionLabels(uses_outer_text ? turn.outer_text : turn.request));
+  }
+  const std::vector<RequestClass> classes = ClassifyTurns(requests, routing.classify_requests);
+
   std::vector<TurnQuestion> questions;
   std::vector<std::string> texts;
   std::vector<std::string> context;  // The last question that depends on no other.
-  for (const UserTurn& turn : turns) {
-    std::vector<Query>& queries = questions.emplace_back().queries;
-    const std::vector<std::string> sentences = ListQuestionSentences(turn.request);
+  for (size_t index = 0; index < turns.size(); ++index) {
+    const auto [scope, kind, is_continuation] = classes[index];
+    questions.push_back({.scope = scope, .kind = kind});
+    std::vector<Query>& queries = questions.back().queries;
+    const std::vector<std::string> sentences = ListQuestionSentences(requests[index]);
     if (sentences.empty()) continue;
     queries.push_back(BuildQuery(sentences, 1, texts));
-    const bool is_dependent = !context.empty() && DependsOnEarlierQuestion(queries.front().text);
     if (!context.empty()) {
       std::vector<std::string> joined_sentences = context;
       std::ranges::copy(sentences, std::back_inserter(joined_sentences));
       queries.push_back(
           BuildQuery(joined_sentences,
-                     is_dependent ? kDependentContextWeight : kIndependentContextWeight, texts));
+                     is_continuation ? kDependentContextWeight : kIndependentContextWeight, texts));
       queries.front().weight -= queries.back().weight;
     }
-    if (!is_dependent) context = sentences;
+    if (!is_continuation) context = sentences;
   }
+  if (routing.forces_passages) questions.back().scope = RequestScope::kPassages;
 
   // A question that occupied the selector's pool would leave another call's document one thread.
   ThreadPool calling_thread(1);
   std::vector<QueryEmbedding> embeddings = EmbedQueries(calling_thread, encoder, texts);
   auto next_embedding = std::make_move_iterator(embeddings.begin());
-  RequestScope previous_scope = RequestScope::kClause;
-  for (size_t index = 0; index < turns.size(); ++index) {
-    TurnQuestion& question = questions[index];
+  for (TurnQuestion& question : questions) {
     for (Query& query : question.queries) {
       for (QueryEmbedding& embedding : query.embeddings) embedding = *next_embedding++;
     }
-    if (question.queries.empty()) continue;
-    const std::string_view request = turns[index].request;
-    question.scope = NamesWholeDocumentTask(request)
-                         ? RequestScope::kWholeDocument
-                         : ClassifyTurn(classifier, question.queries,
-                                        ListQuestionSentences(request), previous_scope);
-    previous_scope = question.scope;
   }
   return questions;
+}
+
+bool MayInstructWholeDocumentTask(std::string_view system_text, const RoutingOptions& routing) {
+  if (system_text.empty()) return false;
+  if (!routing.classify_requests || system_text.size() > kMaxInstructionByteCount) return true;
+  std::vector<std::string> inputs;
+  for (size_t offset = 0; offset == 0 || offset + kInstructionOverlapByteCount < system_text.size();
+       offset += kInstructionChunkByteCount) {
+    inputs.push_back(FormatInstructionInput(
+        system_text.substr(offset, kInstructionChunkByteCount + kInstructionOverlapByteCount)));
+  }
+  return std::ranges::count(routing.classify_requests(inputs), RequestScope::kWholeDocument,
+                            &RequestClass::scope) > 0;
+}
+
+std::vector<std::string> ListQuestionSentences(std::string_view request) {
+  static const TextPattern kSeparator(R"(</\w+>|\s*\n(?![a-z])|(?<=[a-z]{3}[.!]|\?)\s+(?=[A-Z]))");
+  static const TextPattern kIgnored(
+      R"((?i)^[[:punct:]\s]*$|^[\w ]{0,20}:$|^\s*)"
+      R"((?:please )?(?:answer\b|reply\b|respond\b|be (?:brief|concise|precise|specific)|keep (?:it|your|the answer))"
+      R"(|use only|do not|don't|cite\b|think\b|thank|you are (?:an?|our|my)\b|act as|here(?: is|'s| are))"
+      R"(|(?:below|attached) (?:is|are)|read (?:the|this)|if (?:the answer|you (?:cannot|can't|do not|don't) (?:find|know))))"
+      R"((?!.*(?:\?|: \w| and (?:tell|find|give))))");
+  const std::string text = RemoveQuestionLabels(request);
+  std::vector<std::string_view> sentences = kSeparator.SplitText(text);
+  const auto is_ignored = [](std::string_view sentence) { return kIgnored.OccursIn(sentence); };
+  if (!std::ranges::all_of(sentences, is_ignored)) std::erase_if(sentences, is_ignored);
+  return {sentences.begin(), sentences.end()};
 }
 
 }  // namespace seqsplit

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "selection/prompt_layout.h"
-#include "selection/request_classifier.h"
+#include "selection/routing/routing_options.h"
 #include "selection/sentence_ranker.h"
 
 namespace seqsplit {
@@ -13,12 +13,20 @@ struct TurnQuestion {
   // The turn's own question, and for a follow-up also that question after the one that it may refer
   // to. Empty if the turn has no question.
   std::vector<Query> queries;
-  RequestScope scope = RequestScope::kClause;
+  RequestScope scope = RequestScope::kUncertain;
+  RequestKind kind = RequestKind::kQuestion;
 };
 
 // Returns one element for each turn. It depends on no later turn.
 std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
-                                            const RequestClassifier& classifier,
+                                            const RoutingOptions& routing,
                                             std::span<const UserTurn> turns);
+
+// Returns whether the system messages can set a task that needs the whole document.
+bool MayInstructWholeDocumentTask(std::string_view system_text, const RoutingOptions& routing);
+
+// Returns the sentences of `request` that say what to find: without labels such as "Question:" and,
+// unless nothing else is left, without instructions about the form of the answer.
+std::vector<std::string> ListQuestionSentences(std::string_view request);
 
 }  // namespace seqsplit

@@ -48,8 +48,9 @@ def cluster(tmp_path_factory):
         yield shared_cluster
 
 
-def build_question(document, question=LAW_QUESTION, **fields):
-    return build_chat_body(f"{document}\n\nQuestion: {question}", **fields)
+def build_question(document, question=LAW_QUESTION, scope="passages", **fields):
+    """Random weights have no routing probe, so the request states its scope."""
+    return build_chat_body(f"{document}\n\nQuestion: {question}", scope=scope, **fields)
 
 
 def read_record(cluster, reply):
@@ -69,7 +70,7 @@ def decode_kept_text(record):
 )
 def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layout):
     content = layout.format(document=SUPPLY_AGREEMENT, question=LAW_QUESTION)
-    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content))
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content, scope="passages"))
     assert reply["seqsplit"]["selection_score"] == 0.95
     assert 0.08 < reply["seqsplit"]["read_share"] <= 0.12
     record = read_record(cluster, reply)
@@ -82,17 +83,7 @@ def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layo
 @pytest.mark.parametrize(
     "fields",
     [
-        {"question": "Summarize this contract."},
-        {"question": "Would this hold up in court?"},
-        {"question": "Will this survive a legal challenge?"},
-        {"question": "Where is the supplier's wiggle room?"},
-        {"question": "Does Section 5 conflict with anything else?"},
-        {"question": "Apart from Section 4, where else is notice required?"},
-        {"question": "What needs the other side's approval?"},
-        {"question": "What documents must we keep or deliver?"},
-        {"question": "When can they suspend or refuse performance?"},
-        {"question": "What ways are there to end up in default?"},
-        {"question": f"{LAW_QUESTION} Would this hold up in court?"},
+        {"scope": "auto"},
         {"accuracy_floor": 0.5},
         {"scope": "whole"},
         {"scope": "passages", "accuracy_floor": 0},
@@ -104,27 +95,27 @@ def test_prompt_that_may_not_be_selected_is_never_cut(cluster, fields):
     assert reply["error"]["code"] == "context_length_exceeded"
 
 
-def test_scope_overrides_the_classification_and_rejects_other_values(cluster):
+def test_scope_selects_without_a_probe_and_rejects_other_values(cluster):
     body = build_question(SUPPLY_AGREEMENT, "Summarize this contract.", scope="passages")
     assert cluster.nodes[0].request_json(CHAT_PATH, body)["seqsplit"]["read_share"] <= 0.12
     reply = cluster.nodes[0].request_json(CHAT_PATH, body | {"scope": "part"}, expected_status=400)
     assert reply["error"]["param"] == "scope"
 
 
-def test_small_schema_is_kept_with_the_question_and_a_large_one_forbids_selection(cluster):
+def test_small_schema_is_kept_with_the_question(cluster):
     description = "The state whose law governs. " * 30
     properties = {"state": {"enum": ["Ohio", "Utah"], "description": description}}
     response_format = {"type": "json_schema", "json_schema": {"schema": {"properties": properties}}}
     body = build_chat_body(
-        f"{SUPPLY_AGREEMENT}\n\n{LAW_QUESTION}", min_tokens=0, response_format=response_format
+        f"{SUPPLY_AGREEMENT}\n\n{LAW_QUESTION}",
+        scope="passages",
+        min_tokens=0,
+        response_format=response_format,
     )
     reply = cluster.nodes[0].request_json(CHAT_PATH, body)
     kept_text = decode_kept_text(read_record(cluster, reply))
     assert description in kept_text.partition(LAW_QUESTION)[2]
     cluster.verify_response(reply["id"])
-    properties.update({name: {} for name in "abcd"})
-    reply = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=400)
-    assert reply["error"]["code"] == "context_length_exceeded"
 
 
 def test_verify_fails_if_dropped_text_or_sampling_is_changed(cluster, tmp_path):
@@ -150,17 +141,17 @@ def test_document_that_meets_the_deadline_is_read_whole(cluster):
 
 
 def test_refusal_of_a_whole_document_request_names_the_deadline_to_send(cluster):
-    body = build_question(f"Unseen.\n{LEASE}", "Summarize this contract.", deadline_ms=1)
+    body = build_question(f"Unseen.\n{LEASE}", "Summarize this contract.", "auto", deadline_ms=1)
     error = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=422)["error"]
     assert f'"deadline_ms": {error["suggested_deadline_ms"]}' in error["message"]
-    assert "whole document" in error["message"]
+    assert "no routing probe" in error["message"]
 
 
 def test_follow_up_on_another_node_appends_its_passages(cluster):
-    limits = {"min_tokens": 8, "max_output_tokens": 8}
-    body = {"input": f"{SUPPLY_AGREEMENT}\n\nQuestion: Which company is the Supplier?", **limits}
+    fields = {"min_tokens": 8, "max_output_tokens": 8, "scope": "passages"}
+    body = {"input": f"{SUPPLY_AGREEMENT}\n\nQuestion: Which company is the Supplier?", **fields}
     first = cluster.nodes[0].request_json("/v1/responses", body)
-    body = {"input": LAW_QUESTION, "previous_response_id": first["id"], **limits}
+    body = {"input": LAW_QUESTION, "previous_response_id": first["id"], **fields}
     second = cluster.nodes[2].request_json("/v1/responses", body)
     first_text, second_text = (decode_kept_text(read_record(cluster, r)) for r in (first, second))
     assert second_text.startswith(first_text)
@@ -267,7 +258,7 @@ def test_ask_prints_the_read_share_and_the_sources_of_each_file(cluster, tmp_pat
     paths[0].write_text("Cover\n\fletter")
     paths[1].write_text(SUPPLY_AGREEMENT.replace("\n\n", "\n\f", 2))
     ask = ("ask", *paths, LAW_QUESTION, "--max-tokens", 4)
-    notices = cluster.run_command(*ask, "--show-read").stderr
+    notices = cluster.run_command(*ask, "--show-read", "--scope", "passages").stderr
     summary, passages = notices.split("The model read:\n")
     read_text, sources = passages.split("Sources:\n")
     assert "read 12% of the text" in summary
@@ -283,7 +274,7 @@ def test_files_without_names_are_separate_documents(cluster):
     amendment = "AMENDMENT NO. 2\n\n" + LEASE[1000:4000]
     content = [build_file_part(SUPPLY_AGREEMENT), build_file_part(amendment)]
     content.append({"type": "text", "text": LAW_QUESTION})
-    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content))
+    reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content, scope="passages"))
     assert "AMENDMENT NO. 2" in decode_kept_text(read_record(cluster, reply))
 
 

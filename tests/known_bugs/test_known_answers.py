@@ -3,7 +3,6 @@
 import random
 
 import torch
-from answers.test_passages import SUPPLY_AGREEMENT, build_question, create_cluster
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 from engine_probe.measure_kl import compute_divergence, compute_engine_logits
 from gemma_checkpoints import OUTLIER_CHANNELS, OUTLIER_FACTOR, build_config, build_gemma
@@ -24,18 +23,6 @@ def test_gemma_with_outliers_in_consecutive_norms_matches_transformers(tmp_path,
     logits = compute_engine_logits(directory, token_ids, len(token_ids), thread_count=2)
     mean_kl = compute_divergence(model(torch.tensor([token_ids])).logits[0], logits).mean_kl
     check_known_issue(mean_kl < 0.003, f"mean_kl is {mean_kl:.3f}")
-
-
-@mark_known_issue("the classifier takes this request for a question about a clause")
-def test_request_for_a_list_worded_as_a_question_reads_the_whole_document(tmp_path):
-    with create_cluster(tmp_path) as cluster:
-        node = cluster.nodes[0]
-        # The document exceeds the context, so a whole-document request is refused.
-        node.request_json(CHAT_PATH, build_question(SUPPLY_AGREEMENT, "Summarize this."), 400)
-        body = build_question(SUPPLY_AGREEMENT, "When is silence treated as consent?")
-        status = node.open_url(CHAT_PATH, body).status
-    assert status in (200, 400)
-    check_known_issue(status == 400, "the answer is from selected passages")
 
 
 @mark_known_issue("activations have no checksum")

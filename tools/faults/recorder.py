@@ -105,6 +105,8 @@ class Recorder:
         settings["selection_floor"] = views[0].get("selection_floor")
         settings["key_groups"] = groups
         self.accuracy_floor: float = settings["accuracy_floor"]
+        # Random weights have no routing probe, and would select nothing.
+        self.question_scope = "passages" if settings["model"].startswith("random:") else "auto"
         self.retention_s: float = settings["retention_s"] or math.inf
         writer.append_event("settings", node_urls=self.node_urls, **settings)
 

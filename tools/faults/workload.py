@@ -73,6 +73,11 @@ class Workload:
         self._arrivals_stop = threading.Event()
         self._probe_generator = random.Random(options.seed)
 
+    def _build_question_parameters(
+        self, token_count: int, generator: random.Random
+    ) -> dict[str, Any]:
+        return build_parameters(token_count, generator) | {"scope": self.recorder.question_scope}
+
     def start_thread(self, function: Callable[..., None], *arguments: Any) -> None:
         def run_function() -> None:
             try:
@@ -106,7 +111,7 @@ class Workload:
         was_refused = False
         while not self.recorder.is_stopping.is_set():
             token_count = round(self.options.session_token_count * generator.uniform(0.5, 1.5))
-            parameters = build_parameters(token_count, generator)
+            parameters = self._build_question_parameters(token_count, generator)
             if is_whole:
                 parameters["deadline_ms"] = WHOLE_SESSION_DEADLINE_MS
                 parameters["accuracy_floor"] = self.recorder.accuracy_floor
@@ -144,7 +149,11 @@ class Workload:
         messages = build_messages(prompt_name, document.text, document.questions[0])
         key_index = generator.randrange(len(self.recorder.keys))
         call = Call(
-            kind, key_index, prompt_name, messages, build_parameters(token_count, generator)
+            kind,
+            key_index,
+            prompt_name,
+            messages,
+            self._build_question_parameters(token_count, generator),
         )
         self.start_thread(self.recorder.run_call, call)
         return call
@@ -183,7 +192,7 @@ class Workload:
         kind = "reused" if is_reused else "new"
         calls = []
         for next_question in [*conversation.questions[1:], None]:
-            parameters = build_parameters(self.options.answer_token_count, generator)
+            parameters = self._build_question_parameters(self.options.answer_token_count, generator)
             call = Call(kind, key_index, prompt_name, messages, parameters)
             if generator.random() < self.options.cancel_probability:
                 call.abandon_after_count = generator.randint(1, self.options.answer_token_count)

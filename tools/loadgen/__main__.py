@@ -48,6 +48,12 @@ def parse_verify_count(text: str) -> int:
 def add_workload_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("workload").add_argument
     add("--documents", type=Path, default=ROOT_DIRECTORY / "samples", help="a directory of *.txt")
+    add("--questions", type=Path, help="JSON lines with contract, question and optionally scope")
+    add(
+        "--scope",
+        choices=("auto", "passages", "whole"),
+        help="of questions without one; default: auto, or passages for a random: model",
+    )
     add("--tokens", type=parse_positive_integer, help="cut or extend each document to this length")
     add("--arrivals", choices=("poisson", "burst", "sequential"), help="sequential: one at a time")
     add("--rate-per-hour", type=parse_positive_float, help="the mean rate of new conversations")
@@ -127,7 +133,7 @@ def run_load(arguments: argparse.Namespace) -> dict[str, Any]:
     if arguments.verify and not arguments.binary.exists():
         raise ValueError(f"{arguments.binary} does not exist; pass --binary, or --verify 0")
     workload = Workload(**{name: getattr(arguments, name) for name in vars(Workload())})
-    documents = read_documents(arguments.documents)
+    documents = read_documents(arguments.documents, arguments.questions)
     options = {"ca_file": arguments.ca_file, "failover_timeout_s": arguments.failover_timeout_s}
     # Rotating the URLs keeps the first request of every key from going to the same node.
     clients = [
@@ -136,7 +142,7 @@ def run_load(arguments: argparse.Namespace) -> dict[str, Any]:
         )
         for index, key in enumerate(api_keys)
     ]
-    names = ("max_tokens", "min_tokens", "temperature", "deadline_ms")
+    names = ("max_tokens", "min_tokens", "temperature", "deadline_ms", "scope")
     parameters = {name: value for name in names if (value := getattr(arguments, name)) is not None}
 
     def read_link_bytes() -> LinkBytes:
@@ -149,6 +155,7 @@ def run_load(arguments: argparse.Namespace) -> dict[str, Any]:
         model = setup_client.request_json("GET", "/v1/models")["data"][0]["id"]
         # Greedy answers of random weights are loops, which prompt lookup would decode too fast.
         parameters.setdefault("temperature", 1 if model.startswith("random:") else 0)
+        parameters.setdefault("scope", "passages" if model.startswith("random:") else "auto")
         if arguments.tokens:
             documents = resize_documents(
                 documents,

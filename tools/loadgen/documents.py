@@ -3,7 +3,7 @@
 import itertools
 import json
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 GENERIC_QUESTIONS = (
@@ -21,27 +21,39 @@ class Document:
     name: str
     text: str
     questions: tuple[str, ...] = GENERIC_QUESTIONS
+    scopes: dict[str, str] = field(default_factory=dict, compare=False)  # By question.
 
 
-def read_documents(directory: Path) -> list[Document]:
-    """Reads *.txt and, if present, questions.jsonl with the fields "contract" and "question"."""
+def read_documents(directory: Path, custom_questions_path: Path | None = None) -> list[Document]:
+    """Reads *.txt, and JSON lines with the fields "contract", "question" and optionally "scope".
+
+    They are in questions.jsonl, if present. `custom_questions_path` omits documents without any.
+    """
     questions: dict[str, tuple[str, ...]] = {}
-    if (questions_path := directory / "questions.jsonl").exists():
+    scopes: dict[str, str] = {}
+    questions_path = custom_questions_path or directory / "questions.jsonl"
+    if custom_questions_path or questions_path.exists():
         for line in filter(str.strip, questions_path.read_text("utf-8-sig").splitlines()):
             entry = json.loads(line)
             questions[entry["contract"]] = (
                 *questions.get(entry["contract"], ()),
                 entry["question"],
             )
+            if "scope" in entry:
+                scopes[entry["question"]] = entry["scope"]
     documents = []
     for path in sorted(directory.glob("*.txt")):
+        if custom_questions_path and path.name not in questions:
+            continue
         try:
             text = path.read_text("utf-8-sig")
         except UnicodeDecodeError as error:
             raise ValueError(f"{path} is not UTF-8: {error}") from error
         if not text.strip():
             raise ValueError(f"{path} is empty")
-        documents.append(Document(path.name, text, questions.get(path.name, GENERIC_QUESTIONS)))
+        documents.append(
+            Document(path.name, text, questions.get(path.name, GENERIC_QUESTIONS), scopes)
+        )
     if not documents:
         raise ValueError(f"{directory} has no *.txt file")
     return documents

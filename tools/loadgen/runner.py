@@ -86,7 +86,8 @@ def run_workload(
             result = Result(conversation.index, turn_index, name, start_time_s, client)
             results.append(result)
             messages.append({"role": "user", "content": prefix + question})
-            send_request(result, messages, parameters)
+            scope = conversation.document.scopes.get(question, parameters.get("scope", "auto"))
+            send_request(result, messages, {**parameters, "scope": scope})
             if result.outcome != "completed":
                 return
             answer = "".join(token.text for token in result.tokens)

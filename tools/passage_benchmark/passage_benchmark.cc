@@ -1,5 +1,5 @@
-// Measures passage selection without a language model: the evidence that it keeps, its time, and
-// the requests that it classifies correctly. docs/internals/passage-ranking.md has the results.
+// Measures passage selection without a language model: the evidence that it keeps, and its time.
+// docs/internals/passage-ranking.md has the results.
 
 #include <fmt/ranges.h>
 
@@ -12,7 +12,6 @@
 #include "calibration/generation.h"
 #include "calibration/labelled_questions.h"
 #include "selection/prompt_layout.h"
-#include "selection/request_classifier.h"
 #include "selection/selector.h"
 
 namespace seqsplit {
@@ -20,7 +19,6 @@ namespace {
 
 struct Options {
   std::filesystem::path documents_directory;
-  std::filesystem::path requests_path;
   std::string model_name = std::string(kDefaultModelName);
   SelectorOptions selector{.load = {.thread_count = 8}};
   std::vector<double> shares = {0.12, 0.25};
@@ -64,10 +62,9 @@ class Benchmark {
     SelectorOptions ranking_options = options.selector;
     ranking_options.selects_for_every_request = true;
     SEQSPLIT_ASSIGN_OR_RETURN(benchmark.ranking_selector_, Selector::Load(ranking_options));
-    SEQSPLIT_ASSIGN_OR_RETURN(benchmark.serving_selector_, Selector::Load(options.selector));
     SEQSPLIT_RETURN_IF_ERROR(benchmark.MeasureQuestions());
     benchmark.PrintResults();
-    return options.requests_path.empty() ? Status() : benchmark.MeasureRequests();
+    return {};
   }
 
  private:
@@ -90,12 +87,6 @@ class Benchmark {
     return selector.AnalyzePrompt(tokenizer_, prompt, {&message, 1}, cache_scope);
   }
 
-  Result<bool> IsSelectable(const std::string& document, const std::string& request) const {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt, EncodePrompt(document, request));
-    return AnalyzePrompt(*serving_selector_, prompt, "").GetSelectability() ==
-           Selectability::kSelectable;
-  }
-
   Status MeasureQuestions() {
     SEQSPLIT_ASSIGN_OR_RETURN(auto questions, ReadLabelledQuestions(options_.documents_directory));
     std::ranges::stable_sort(questions, {}, &LabelledQuestion::document_name);
@@ -114,15 +105,13 @@ class Benchmark {
       const std::chrono::duration<double, std::milli> time =
           std::chrono::steady_clock::now() - start_time;
       times_ms_[is_cached ? "cached" : "unseen"].push_back(time.count());
-      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_selectable, IsSelectable(text, question.text));
-      SEQSPLIT_RETURN_IF_ERROR(
-          AddResult(question, DecodedPrompt(tokenizer_, prompt), analysis, is_selectable));
+      SEQSPLIT_RETURN_IF_ERROR(AddResult(question, DecodedPrompt(tokenizer_, prompt), analysis));
     }
     return {};
   }
 
   Status AddResult(const LabelledQuestion& question, const DecodedPrompt& prompt,
-                   const PromptAnalysis& analysis, bool is_selectable) {
+                   const PromptAnalysis& analysis) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto pieces, LocateEvidenceTokens(prompt, question));
     std::vector<double> values;
     for (const double share : options_.shares) {
@@ -140,7 +129,6 @@ class Benchmark {
     values.push_back(std::ranges::any_of(pieces, [&](const std::vector<int>& positions) {
       return CountContainedPositions(source_ranges, positions) > 0;
     }));
-    values.push_back(is_selectable);
     if (options_.is_verbose)
       fmt::print("{} {} {} {}\n", fmt::join(values, " "), question.kind, question.document_name,
                  question.text);
@@ -154,7 +142,7 @@ class Benchmark {
   void PrintResults() {
     fmt::print("{:16}{:>10}", "kind", "questions");
     for (const double share : options_.shares) fmt::print("  kept at {:3.0f}%", 100 * share);
-    fmt::print("{:>14}{:>14}\n", "in 3 sources", "selectable");
+    fmt::print("{:>14}\n", "in 3 sources");
     for (const auto& [kind, totals] : totals_by_kind_) {
       fmt::print("{:16}{:10}", kind, totals.question_count);
       for (const double sum : totals.sums)
@@ -168,38 +156,9 @@ class Benchmark {
     }
   }
 
-  // Each request is asked about each text file of the directory.
-  Status MeasureRequests() const {
-    for (const auto& entry : std::filesystem::directory_iterator(options_.documents_directory)) {
-      if (entry.path().extension() != ".txt") continue;
-      SEQSPLIT_ASSIGN_OR_RETURN(const std::string document, ReadFile(entry.path()));
-      fmt::print("{}\n", entry.path().filename().string());
-      SEQSPLIT_RETURN_IF_ERROR(ClassifyRequests(document));
-    }
-    return {};
-  }
-
-  Status ClassifyRequests(const std::string& document) const {
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string lines, ReadFile(options_.requests_path));
-    std::map<std::string, std::vector<bool>> outcomes;
-    for (const LabelledRequest& request : ParseLabelledRequests(lines)) {
-      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_selectable, IsSelectable(document, request.text));
-      const bool is_correct = is_selectable != request.needs_whole_document;
-      outcomes[request.needs_whole_document ? "whole-document requests" : "questions about clauses"]
-          .push_back(is_correct);
-      if (options_.is_verbose && !is_correct) fmt::print("misclassified: {}\n", request.text);
-    }
-    for (const auto& [name, values] : outcomes) {
-      fmt::print("{} recognised: {} of {}\n", name, std::ranges::count(values, true),
-                 values.size());
-    }
-    return {};
-  }
-
   const Options& options_;
   Tokenizer tokenizer_;
   std::shared_ptr<Selector> ranking_selector_;
-  std::shared_ptr<Selector> serving_selector_;
   std::map<std::string, Totals> totals_by_kind_;
   std::map<std::string, std::vector<double>> times_ms_;
 };
@@ -215,7 +174,6 @@ int main(int argument_count, char** arguments) {
                   "Text files and *questions.jsonl; questions about absent files are skipped")
       ->required()
       ->check(CLI::ExistingDirectory);
-  parser.add_option("--requests", options.requests_path, "Labelled requests to classify");
   parser.add_option("--model", options.model_name, "The model whose tokenizer counts the shares");
   parser.add_option("--encoder", options.selector.encoder_name);
   parser.add_option("--threads", options.selector.load.thread_count);

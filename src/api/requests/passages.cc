@@ -79,6 +79,12 @@ size_t EstimateEncoderBytes(const RequestContext& context, const GenerationReque
   return byte_count;
 }
 
+RoutingOptions BuildRoutingOptions(const RequestContext& context) {
+  return context.services.settings.selection->BuildRoutingOptions(
+      context.services.cluster.GetSettings()->calibration.routing_probe,
+      context.principal.GetEmbeddingScope());
+}
+
 PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
                                      const PassageOptions& options) {
   const ApiServices& services = context.services;
@@ -102,9 +108,10 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
     return list;
   }
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
+  RoutingOptions routing = BuildRoutingOptions(context);
+  routing.forces_passages = options.forces_passages;
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
-      services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope(),
-      {.forces_passages = options.forces_passages});
+      services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope(), routing);
   services.settings.selection->NoteScopeUse(
       context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
   if (options.repeats_passages) {
@@ -122,6 +129,8 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
       list.variants.push_back({std::move(ranges), analysis.GetGapTokens(), step.name});
     }
   }
+  if (!steps.empty() && list.variants.size() == 1 && list.selection_obstacle.empty())
+    list.selection_obstacle = "no permitted selection step fits this request";
   return list;
 }
 

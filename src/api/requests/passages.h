@@ -9,6 +9,7 @@
 #include "cluster/client_call.h"
 #include "cluster/cluster_settings.h"
 #include "selection/prompt_layout.h"
+#include "selection/routing/routing_options.h"
 
 namespace seqsplit {
 
@@ -42,6 +43,9 @@ size_t EstimateTextBytes(size_t token_count);
 
 // Returns 0 if ListPromptVariants certainly does not run the sentence encoder for `request`.
 size_t EstimateEncoderBytes(const RequestContext& context, const GenerationRequest& request);
+
+// Returns the classifiers of the cluster's routing probe. Call them on a worker thread.
+RoutingOptions BuildRoutingOptions(const RequestContext& context);
 
 // Returns the ways in which `prompt` may be read. It can run the sentence encoder, so call it on a
 // worker thread.

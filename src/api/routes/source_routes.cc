@@ -26,14 +26,15 @@ constexpr int kMaxSourceCount = 50;
 // section that does not exist, is no part of a document.
 class PromptMessages {
  public:
-  PromptMessages(const DecodedPrompt& prompt, std::span<const MessageLocation> input_items) {
+  PromptMessages(const DecodedPrompt& prompt, std::span<const MessageLocation> input_items,
+                 const LineClassifier& classify_lines) {
     for (const MessageLocation& location : input_items) {
       const PromptMessage message = ConvertMessageLocation(location);
       messages_.push_back(prompt.GetBytes(message.range));
       trimmed_line_counts_.push_back(
           location.is_rewritten ? 0 : std::ranges::count(location.literal, '\n'));
       if (message.role == "assistant") continue;
-      const MessageParts parts = SplitPromptMessage(prompt, message);
+      const MessageParts parts = SplitPromptMessage(prompt, message, classify_lines);
       for (const MessageDocument& document : parts.documents) documents_.push_back(document.text);
       if (message.role == "user") std::ranges::copy(parts.requests, std::back_inserter(questions_));
     }
@@ -121,7 +122,9 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   SEQSPLIT_ASSIGN_OR_RETURN(const Tokenizer decoder,
                             vocabularies.FindDecoder(answer.GetMetadata().vocabulary_id));
   const DecodedPrompt prompt(decoder, GetWholePromptTokens(header));
-  const PromptMessages messages(prompt, answer.GetMetadata().messages);
+  RoutingOptions routing = BuildRoutingOptions(context);
+  routing.forces_passages = header.selection_score() > 0;
+  const PromptMessages messages(prompt, answer.GetMetadata().messages, routing.classify_lines);
   json body = {{"object", "list"}, {"data", json::array()}};
   body.update(FormatKeptRanges(header, prompt, messages));
 
@@ -133,8 +136,9 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
     return BuildJsonResponse(body);
   }
   const std::string cache_scope = context.principal.GetEmbeddingScope();
-  const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
-      decoder, GetWholePromptTokens(header), ListPromptMessages(answer.GetMetadata()), cache_scope);
+  const PromptAnalysis analysis =
+      (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header),
+                                 ListPromptMessages(answer.GetMetadata()), cache_scope, routing);
   selection.NoteScopeUse(context.principal.id, cache_scope, context.last_byte_time);
   std::string_view best_passage;
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {

@@ -1,9 +1,33 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "selection/request_kind.h"
+#include "selection/routing/text_end_scan.h"
+
 namespace seqsplit {
 
-// How one call of Selector::AnalyzePrompt decides what its requests need.
+// In increasing order of what the model must read.
+enum class RequestScope : uint8_t { kPassages, kUncertain, kWholeDocument };
+
+struct RequestClass {
+  RequestScope scope = RequestScope::kUncertain;
+  RequestKind kind = RequestKind::kQuestion;
+  bool is_continuation = false;  // It takes its topic and scope from the request before it.
+};
+
+// Returns one class for each request, or result of FormatInstructionInput.
+using RequestClassifier = std::function<std::vector<RequestClass>(std::span<const std::string>)>;
+
+// How one call of Selector::AnalyzePrompt finds its requests and decides what they need.
 struct RoutingOptions {
+  // Both are empty for a model without a usable RoutingProbe.
+  LineClassifier classify_lines;
+  RequestClassifier classify_requests;
   bool forces_passages = false;  // The caller states that passages suffice for the last request.
 };
 

@@ -1,0 +1,173 @@
+#include "calibration/routing/routing_examples.h"
+
+#include <algorithm>
+#include <random>
+
+#include "calibration/corpus.h"
+#include "plan/routing_probe.h"
+#include "selection/routing/probe_features.h"
+#include "selection/routing/text_end_scan.h"
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+
+// In both, a line "## NAME" starts a group, and each other line is one text.
+std::string_view GetRoutingRequestsText();
+std::string_view GetRoutingFragmentsText();
+
+namespace {
+
+using Labels = std::map<size_t, bool>;
+
+// The texts of one fold by group. "passages" joins the four kinds of request about passages, and
+// "whole" includes "exhaustive". "explicit whole" keeps its meaning beside another request, which
+// "Put this in French" does not.
+class FoldTexts {
+ public:
+  explicit FoldTexts(int fold_index) : generator_(fold_index) {
+    static const TextPattern kLine("(## )?(.+)");
+    std::string_view group;
+    int text_count = 0;
+    for (const std::string_view file : {GetRoutingRequestsText(), GetRoutingFragmentsText()}) {
+      for (const TextPattern::Match& line : kLine.FindAllMatches(file)) {
+        if (!line[1].empty()) {
+          group = line[2];
+        } else if (text_count++ % kProbeFoldCount == fold_index) {
+          groups_[group].push_back(line[2]);
+        }
+      }
+    }
+    for (const char* kind : {"question", "scenario", "drafting", "letter"})
+      std::ranges::copy(groups_[kind], std::back_inserter(groups_["passages"]));
+    std::ranges::copy(groups_["exhaustive"], std::back_inserter(groups_["whole"]));
+    static const TextPattern kExplicitScope(
+        R"((?i)\b(?:contract|agreement|document|all|every|each|how many)\b)");
+    std::ranges::copy_if(groups_["whole"], std::back_inserter(groups_["explicit whole"]),
+                         [](std::string_view text) { return kExplicitScope.OccursIn(text); });
+  }
+
+  std::span<const std::string_view> GetGroup(std::string_view group) const {
+    return groups_.at(group);
+  }
+
+  size_t DrawIndex(size_t count) { return generator_() % count; }
+
+  // Returns one text of each group. All but the last end with punctuation.
+  std::string DrawText(std::initializer_list<std::string_view> groups) {
+    std::string text;
+    for (const std::string_view group : groups) {
+      if (!text.empty())
+        text += std::isalnum(static_cast<unsigned char>(text.back())) != 0 ? ". " : " ";
+      text += GetGroup(group)[DrawIndex(GetGroup(group).size())];
+    }
+    return text;
+  }
+
+ private:
+  std::map<std::string_view, std::vector<std::string_view>> groups_;
+  std::mt19937 generator_;
+};
+
+Labels BuildKindLabels(std::string_view kind) {
+  return {{kPassagesHead, true},
+          {kContinuationHead, false},
+          {kScenarioHead, kind == "scenario"},
+          {kDraftingHead, kind == "drafting"},
+          {kLetterHead, kind == "letter"}};
+}
+
+void AddRequests(FoldTexts& texts, const auto& add_example) {
+  const Labels whole = {{kPassagesHead, false}, {kContinuationHead, false}};
+  for (const char* kind : {"question", "scenario", "drafting", "letter"}) {
+    for (const auto request : texts.GetGroup(kind)) add_example(request, BuildKindLabels(kind));
+  }
+  for (const char* group : {"whole", "whole continuation"}) {
+    for (const auto request : texts.GetGroup(group)) add_example(request, whole);
+  }
+  for (const auto request : texts.GetGroup("continuation"))
+    add_example(request, {{kContinuationHead, true}});
+  constexpr int kCombinationCount = 20;
+  for (int index = 0; index < kCombinationCount; ++index) {
+    const char* preamble = index % 2 == 0 ? "opening" : "fact";
+    add_example(texts.DrawText({"question", "explicit whole"}), whole);
+    add_example(texts.DrawText({"explicit whole", "question"}), whole);
+    add_example(texts.DrawText({"question", "question"}), BuildKindLabels("question"));
+    if (index >= kCombinationCount / 2) continue;
+    add_example(texts.DrawText({"whole", "remark"}), whole);
+    add_example(texts.DrawText({preamble, "explicit whole"}), whole);
+    add_example(texts.DrawText({"question", "remark"}), BuildKindLabels("question"));
+    add_example(texts.DrawText({preamble, "passages"}), {{kPassagesHead, true}});
+  }
+}
+
+// Returns one of the two parts of `line` that a wrap at a random space leaves.
+std::string_view DrawWrappedPart(FoldTexts& texts, std::string_view line) {
+  const size_t offset = line.find(' ', texts.DrawIndex(line.size()));
+  if (offset == std::string_view::npos) return line;
+  return texts.DrawIndex(2) == 0 ? line.substr(0, offset) : line.substr(offset + 1);
+}
+
+// Returns evenly spaced lines of one fold's part of each sample contract.
+std::vector<std::string> ListContractLines(int fold_index) {
+  constexpr size_t kMaxLineCount = 50;  // For each contract.
+  std::vector<std::string> result;
+  for (const CorpusDocument& document : ListBuiltInDocuments()) {
+    const std::vector<std::string_view> lines = SplitIntoProbeLines(document.text);
+    const size_t line_count = lines.size() / kProbeFoldCount;
+    const size_t stride = line_count / kMaxLineCount + 1;
+    for (size_t index = 0; index < line_count; index += stride)
+      result.emplace_back(lines[fold_index * line_count + index]);
+  }
+  return result;
+}
+
+}  // namespace
+
+std::vector<RoutingExample> ListRequestExamples() {
+  std::vector<RoutingExample> examples;
+  for (int fold_index = 0; fold_index < kProbeFoldCount; ++fold_index) {
+    FoldTexts texts(fold_index);
+    const auto add_example = [&](std::string_view text, const Labels& labels) {
+      examples.push_back({std::string(text), labels, fold_index});
+    };
+    AddRequests(texts, add_example);
+    for (const auto text : texts.GetGroup("neutral instruction"))
+      add_example(FormatInstructionInput(text), {{kPassagesHead, true}});
+    for (const auto text : texts.GetGroup("whole instruction"))
+      add_example(FormatInstructionInput(text), {{kPassagesHead, false}});
+  }
+  return examples;
+}
+
+std::vector<RoutingExample> ListLineExamples() {
+  constexpr int kRequestCount = 90;  // For each fold and scope.
+  const Labels document = {{kDocumentHead, true}, {kRequestHead, false}};
+  std::vector<RoutingExample> examples;
+  for (int fold_index = 0; fold_index < kProbeFoldCount; ++fold_index) {
+    FoldTexts texts(fold_index);
+    const auto add_example = [&](std::string_view text, const Labels& labels) {
+      examples.push_back({std::string(text), labels, fold_index});
+    };
+    for (int index = 0; index < 2 * kRequestCount; ++index) {
+      const std::string request = texts.DrawText({index % 2 == 0 ? "passages" : "whole"});
+      const std::vector<std::string_view> lines = SplitIntoProbeLines(request);
+      for (const std::string_view line : lines) {
+        Labels labels = {{kDocumentHead, false}};
+        if (lines.size() == 1 || line.ends_with('?')) labels[kRequestHead] = true;
+        add_example(line, labels);
+      }
+    }
+    for (const char* group : {"opening", "remark", "fact"}) {
+      for (const auto line : texts.GetGroup(group))
+        add_example(line, {{kDocumentHead, false}, {kRequestHead, false}});
+    }
+    for (const auto line : texts.GetGroup("document")) add_example(line, document);
+    for (const std::string& line : ListContractLines(fold_index)) {
+      add_example(line, document);
+      if (line.size() > 80) add_example(DrawWrappedPart(texts, line), document);
+    }
+  }
+  return examples;
+}
+
+}  // namespace seqsplit

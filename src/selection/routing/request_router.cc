@@ -1,0 +1,214 @@
+#include "selection/routing/request_router.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
+#include <map>
+#include <mutex>
+
+#include "base/crypto.h"
+#include "selection/routing/probe_features.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxCacheEntryCount = 4096;
+constexpr int64_t kMaxCacheBytes = kMaxCacheEntryCount * 320;
+// What the runtime keeps between batches, so that a short one takes few page faults.
+constexpr int64_t kIdleMemoryBytes = int64_t{16} << 20;
+
+using Logits = std::vector<double>;  // One for each head. Empty if the text could not be processed.
+
+RequestClass ConvertRequestLogits(const Logits& logits, double threshold) {
+  if (logits.empty()) return {};
+  RequestClass result{.scope = logits[kPassagesHead] > threshold ? RequestScope::kPassages
+                               : logits[kPassagesHead] > 0       ? RequestScope::kUncertain
+                                                                 : RequestScope::kWholeDocument};
+  // A continuation can inherit kPassages, so that needs the same confidence.
+  result.is_continuation =
+      logits[kContinuationHead] > (result.scope == RequestScope::kPassages ? 0 : threshold);
+  double max_logit = 0;
+  for (const auto& [head_index, kind] : {std::pair(kScenarioHead, RequestKind::kScenario),
+                                         {kDraftingHead, RequestKind::kDrafting},
+                                         {kLetterHead, RequestKind::kLetter}}) {
+    if (logits[head_index] <= max_logit) continue;
+    max_logit = logits[head_index];
+    result.kind = kind;
+  }
+  return result;
+}
+
+LineRole ConvertLineLogits(const Logits& logits, double threshold) {
+  if (logits.empty()) return LineRole::kUncertain;
+  if (logits[kRequestHead] > 0) return LineRole::kRequest;
+  return logits[kDocumentHead] > threshold ? LineRole::kDocument : LineRole::kUncertain;
+}
+
+}  // namespace
+
+struct RequestRouter::State {
+  using CacheKey = std::pair<std::string, std::string>;  // The scope, and a hash of probe and text.
+  struct CacheEntry {
+    Logits logits;
+    Clock::time_point last_use_time;
+  };
+
+  State(std::shared_ptr<const Model> routed_model, int pool_thread_count)
+      : model(std::move(routed_model)), thread_count(pool_thread_count) {}
+
+  // These two run on `model_thread`.
+  const Result<ProbeFeatureReader>& GetReader(ProbeInput input, int layer_count);
+  Status ComputeLogits(ProbeInput input, const LinearProbe& probe,
+                       std::span<const std::string_view> texts, std::span<Logits> logits);
+
+  std::vector<Logits> GetLogits(ProbeInput input, const LinearProbe& probe,
+                                const std::string& cache_scope,
+                                std::span<const std::string_view> texts);
+
+  const std::shared_ptr<const Model> model;
+  const int thread_count;
+  std::atomic<bool> is_prepared = false;
+  std::atomic<bool> is_stopping = false;
+  std::mutex cache_mutex;
+  std::map<CacheKey, CacheEntry> cache;
+  std::optional<Runtime> runtime;
+  // By input, the layer count and its reader.
+  std::map<ProbeInput, std::pair<int, Result<ProbeFeatureReader>>> readers;
+  // A pass leaves thread-local buffers on the thread that drives it, so only one thread does.
+  boost::asio::thread_pool model_thread{1};
+};
+
+const Result<ProbeFeatureReader>& RequestRouter::State::GetReader(ProbeInput input,
+                                                                  int layer_count) {
+  if (!runtime) {
+    runtime.emplace(*model, thread_count);
+    runtime->memory.Reserve(runtime->pool, kIdleMemoryBytes);
+    runtime->wait_until_runnable = [this]() -> Status {
+      if (is_stopping) return MakeError(ErrorCode::kCancelled, "the node is stopping");
+      return {};
+    };
+  }
+  if (!readers.contains(input) || readers.at(input).first != layer_count) {
+    readers.erase(input);
+    readers.try_emplace(input, layer_count,
+                        ProbeFeatureReader::Create(*runtime, input, layer_count));
+  }
+  return readers.at(input).second;
+}
+
+// Fills the empty elements of `logits`.
+Status RequestRouter::State::ComputeLogits(ProbeInput input, const LinearProbe& probe,
+                                           std::span<const std::string_view> texts,
+                                           std::span<Logits> logits) {
+  const Result<ProbeFeatureReader>& reader = GetReader(input, probe.layer_count);
+  if (!reader) return std::unexpected(reader.error());
+  std::vector<std::vector<TokenId>> sequences;
+  std::vector<Logits*> outputs;
+  for (size_t index = 0; index < texts.size(); ++index) {
+    if (!logits[index].empty()) continue;
+    Result<std::vector<TokenId>> tokens = reader->EncodeInput(texts[index]);
+    if (!tokens) continue;
+    sequences.push_back(*std::move(tokens));
+    outputs.push_back(&logits[index]);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto features, reader->ComputeFeatures(sequences));
+  for (size_t index = 0; index < features.size(); ++index) {
+    for (const ProbeHead& head : probe.heads)
+      outputs[index]->push_back(head.ComputeLogit(features[index]));
+  }
+  return {};
+}
+
+std::vector<Logits> RequestRouter::State::GetLogits(ProbeInput input, const LinearProbe& probe,
+                                                    const std::string& cache_scope,
+                                                    std::span<const std::string_view> texts) {
+  std::vector<CacheKey> keys;
+  std::vector<Logits> logits;
+  for (const std::string_view text : texts) {
+    // No two fits have the same bias.
+    keys.emplace_back(cache_scope, ComputeSha256(fmt::format("{} {} {}", std::to_underlying(input),
+                                                             probe.heads.front().bias, text)));
+    const std::scoped_lock lock(cache_mutex);
+    const auto entry = cache.find(keys.back());
+    logits.push_back(entry == cache.end() ? Logits() : entry->second.logits);
+  }
+  if (std::ranges::any_of(logits, &Logits::empty)) {
+    std::packaged_task task([&] { return ComputeLogits(input, probe, texts, logits); });
+    if (const Status status = boost::asio::post(model_thread, std::move(task)).get(); !status)
+      spdlog::warn("the routing probe has failed: {}", status.error().message);
+  }
+  const std::scoped_lock lock(cache_mutex);
+  for (size_t index = 0; index < keys.size(); ++index)
+    cache[keys[index]] = {logits[index], Clock::now()};
+  while (cache.size() > kMaxCacheEntryCount) {
+    cache.erase(std::ranges::min_element(
+        cache, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+  }
+  return logits;
+}
+
+RequestRouter::RequestRouter(std::shared_ptr<const Model> model, int thread_count)
+    : state_(std::make_unique<State>(std::move(model), thread_count)) {}
+
+RequestRouter::~RequestRouter() { state_->is_stopping = true; }
+
+int64_t RequestRouter::EstimateMemoryBytes(const ModelShape& shape) {
+  // A row's residual stream, queries, attention state and feed-forward activations.
+  constexpr int64_t kRowBytesPerHiddenValue = 48;
+  const RoutingProbe probe = BuildEmptyRoutingProbe(shape);
+  return kMaxCacheBytes + kIdleMemoryBytes +
+         kRowBytesPerHiddenValue * shape.hidden_size * HiddenStateReader::kMaxBatchRowCount +
+         ProbeFeatureReader::EstimateCacheBytes(shape, ProbeInput::kRequest,
+                                                probe.request_probe.layer_count) +
+         ProbeFeatureReader::EstimateCacheBytes(shape, ProbeInput::kLine,
+                                                probe.line_probe.layer_count);
+}
+
+void RequestRouter::PrepareProbe(const std::shared_ptr<const RoutingProbe>& probe) {
+  if (!probe || !probe->IsUsable(state_->model->config.shape) || state_->is_prepared.exchange(true))
+    return;
+  boost::asio::post(state_->model_thread, std::packaged_task([state = state_.get(), probe] {
+                      state->GetReader(ProbeInput::kLine, probe->line_probe.layer_count);
+                      state->GetReader(ProbeInput::kRequest, probe->request_probe.layer_count);
+                    }));
+}
+
+RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const RoutingProbe>& probe,
+                                                  const std::string& cache_scope) {
+  if (!probe || !probe->IsUsable(state_->model->config.shape)) return {};
+  const auto classify_lines = [this, probe, cache_scope](std::span<const std::string_view> lines) {
+    const auto logits = state_->GetLogits(ProbeInput::kLine, probe->line_probe, cache_scope, lines);
+    std::vector<LineRole> roles(lines.size());
+    for (size_t index = 0; index < roles.size(); ++index)
+      roles[index] = ConvertLineLogits(logits[index], probe->line_probe.threshold);
+    return roles;
+  };
+  const auto classify_requests = [this, probe, cache_scope](std::span<const std::string> texts) {
+    const auto logits =
+        state_->GetLogits(ProbeInput::kRequest, probe->request_probe, cache_scope,
+                          std::vector<std::string_view>(texts.begin(), texts.end()));
+    std::vector<RequestClass> classes(texts.size());
+    for (size_t index = 0; index < classes.size(); ++index)
+      classes[index] = ConvertRequestLogits(logits[index], probe->request_probe.threshold);
+    return classes;
+  };
+  return {classify_lines, classify_requests};
+}
+
+void RequestRouter::EraseScope(const std::string& cache_scope) {
+  const std::scoped_lock lock(state_->cache_mutex);
+  std::erase_if(state_->cache, [&](const auto& entry) { return entry.first.first == cache_scope; });
+}
+
+void RequestRouter::EraseEntriesUnusedSince(Clock::time_point time) {
+  const std::scoped_lock lock(state_->cache_mutex);
+  std::erase_if(state_->cache,
+                [&](const auto& entry) { return entry.second.last_use_time <= time; });
+}
+
+}  // namespace seqsplit

@@ -20,9 +20,11 @@ Status PrintList(const ClusterEndpoints& endpoints, const std::string& path) {
   for (const json& item : list.value("data", json::array())) {
     const bool is_revoked = item.contains("key_id") && item["key_id"].is_null();
     const json group = item.value("group", json());
-    fmt::print("{:<22}{:<9}{:?}{}{}\n", item.value("id", ""),
+    const int deadline_ms = item.value("whole_document_deadline_ms", 0);
+    fmt::print("{:<22}{:<9}{:?}{}{}{}\n", item.value("id", ""),
                is_revoked ? "revoked" : item.value("role", ""), item.value("name", ""),
                group.is_string() ? fmt::format(" in group {:?}", group.get<std::string>()) : "",
+               deadline_ms > 0 ? fmt::format(" with {} ms for whole documents", deadline_ms) : "",
                item.value("is_disabled", false) ? " (disabled until `keys confirm`)" : "");
   }
   return {};
@@ -143,6 +145,19 @@ CommandAction DefineKeys(CLI::App& parser) {
   rotate->add_flag_callback(
       "--hand-over-records", [options] { options->body["hand_over_records"] = true; },
       "Let the new key open the person's earlier records. They are told so when they sign in");
+  CLI::App* update = parser.add_subcommand("update", "Change a key's settings; it stays valid");
+  update->add_option("id", options->id, "An ID from `keys list` or `people list`")->required();
+  for (CLI::App* command : {create, update}) {
+    command
+        ->add_option_function<int>(
+            "--whole-document-deadline-ms",
+            [options](int deadline_ms) {
+              options->body["whole_document_deadline_ms"] = deadline_ms;
+            },
+            "The deadline of the key's requests that set none and read a whole document; 0 is the "
+            "cluster's")
+        ->required(command == update);
+  }
   CLI::App* revoke = parser.add_subcommand("revoke", "Revoke a key for good; its records stay");
   revoke->add_option("id", options->id, "The ID that `keys list` shows")->required();
   CLI::App* confirm =
@@ -156,6 +171,11 @@ CommandAction DefineKeys(CLI::App& parser) {
     if (confirm->parsed()) return ConfirmKeys(endpoints, options->selectors);
     if (rotate->parsed()) return RotateKey(endpoints, options->id, options->body);
     const std::string path = "/v1/admin/keys/" + EscapePathSegment(options->id);
+    if (update->parsed()) {
+      SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"POST", path, options->body}));
+      fmt::print("{} is updated.\n", options->id);
+      return {};
+    }
     SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"DELETE", path}));
     fmt::print("{} is revoked.\n", options->id);
     return {};
@@ -180,7 +200,8 @@ CommandAction DefinePeople(CLI::App& parser) {
   });
 }
 
-const CommandRegistration kKeysCommand({"keys", "List, create, rotate, revoke and confirm API keys",
+const CommandRegistration kKeysCommand({"keys",
+                                        "List, create, update, rotate, revoke and confirm API keys",
                                         DefineKeys});
 const CommandRegistration kPeopleCommand({"people", "List people, and purge a person's records",
                                           DefinePeople});

@@ -47,6 +47,8 @@ struct GenerateCall {
   bool is_flex = false;                  // It has no deadline, and runs behind all other work.
   bool has_default_token_limit = false;  // max_tokens may shrink to what the nodes' memory holds.
   bool is_later_choice = false;  // Its request has started, so a draining gateway accepts it.
+  // `deadline` is its key's, which the caller did not choose. So it is late after the cluster's.
+  bool has_key_deadline = false;
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:

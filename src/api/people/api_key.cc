@@ -29,18 +29,22 @@ bool Principal::CanReadRecord(std::string_view api_metadata) const {
 
 nlohmann::json FormatPrincipalJson(const Principal& principal) {
   const RecordHandoverNotice& handover = principal.record_handover;
-  return {{"id", principal.key_id},
-          {"person_id", principal.id},
-          {"name", principal.name},
-          {"role", kRoleNames[std::to_underlying(principal.role)]},
-          {"admin", principal.role == Role::kAdmin},
-          {"group", principal.group.empty() ? nlohmann::json() : nlohmann::json(principal.group)},
-          {"first_readable_rotation", principal.first_readable_rotation},
-          {"handover_count", handover.count},
-          {"last_handover_unix_ms", handover.unix_ms},
-          {"last_handover_admin_id", handover.admin_person_id},
-          {"rotation_count", principal.rotation_count},
-          {"is_disabled", principal.is_disabled}};
+  nlohmann::json json = {
+      {"id", principal.key_id},
+      {"person_id", principal.id},
+      {"name", principal.name},
+      {"role", kRoleNames[std::to_underlying(principal.role)]},
+      {"admin", principal.role == Role::kAdmin},
+      {"group", principal.group.empty() ? nlohmann::json() : nlohmann::json(principal.group)},
+      {"first_readable_rotation", principal.first_readable_rotation},
+      {"handover_count", handover.count},
+      {"last_handover_unix_ms", handover.unix_ms},
+      {"last_handover_admin_id", handover.admin_person_id},
+      {"rotation_count", principal.rotation_count},
+      {"is_disabled", principal.is_disabled}};
+  if (principal.whole_document_deadline_ms > 0)
+    json["whole_document_deadline_ms"] = principal.whole_document_deadline_ms;
+  return json;
 }
 
 std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(kApiKeyByteCount)); }
@@ -87,7 +91,8 @@ std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::
       .first_readable_rotation = fields.Get("first_readable_rotation", 0),
       .record_handover = {fields.Get("handover_count", 0),
                           fields.Get<int64_t>("last_handover_unix_ms", 0),
-                          fields.Get<std::string>("last_handover_admin_id", "")}};
+                          fields.Get<std::string>("last_handover_admin_id", "")},
+      .whole_document_deadline_ms = fields.Get("whole_document_deadline_ms", 0)};
   return fields.GetStatus() ? std::optional(principal) : std::nullopt;
 }
 

@@ -41,6 +41,9 @@ struct Principal {
   bool is_disabled = false;  // A restore or a merge added the key, and no admin has confirmed it.
   int first_readable_rotation = 0;  // The key opens no record of a key with a lower rotation_count.
   RecordHandoverNotice record_handover;
+  // For a request without a deadline of its own that must read a document whole. 0 is the
+  // cluster's.
+  int whole_document_deadline_ms = 0;
 
   // `api_metadata` is that of one of the person's records, or its listed part.
   bool CanReadRecord(std::string_view api_metadata) const;

@@ -157,6 +157,16 @@ Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
   return change;
 }
 
+Result<RegistryChange> BuildDeadlineChange(const RegistryReader& read_registry,
+                                           std::string_view key_id,
+                                           int whole_document_deadline_ms) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(ListPeople(read_registry), key_id));
+  if (!person.HasValidKey()) return MakeUnknownKeyError();
+  Principal key = person.keys.back();
+  key.whole_document_deadline_ms = whole_document_deadline_ms;
+  return RegistryChange{.writes = {{key.registry_key, FormatPrincipalJson(key).dump()}}};
+}
+
 RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash) {
   return {.writes = {{GetNextKeyRegistryKey(person_id), std::string(api_key_hash)}}};
 }

@@ -65,6 +65,10 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
 Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
                                             const std::vector<std::string>& key_ids);
 
+// Changes the entry of the person's valid key. Fails with kNotFound if they have none.
+Result<RegistryChange> BuildDeadlineChange(const RegistryReader& read_registry,
+                                           std::string_view key_id, int whole_document_deadline_ms);
+
 // Makes the key with `api_key_hash` the only one that the person can supply in a rotation.
 RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash);
 

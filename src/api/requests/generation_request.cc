@@ -16,7 +16,6 @@ namespace {
 using nlohmann::json;
 
 constexpr int kMaxInteger = std::numeric_limits<int>::max();
-constexpr int kMaxDeadlineMs = 3'600'000;
 constexpr int kMaxTopLogprobCount = 20;
 constexpr int kDefaultCompletionMaxTokens = 16;
 constexpr int kMaxChoiceCount = 16;
@@ -115,7 +114,7 @@ ScopeParameter ParseScope(RequestFields& fields) {
 GenerationRequest ParseCommonFields(RequestFields& fields, const Tokenizer& tokenizer) {
   GenerationRequest request;
   request.sampling = ParseSampling(fields, tokenizer.GetSamplingDefaults());
-  if (const auto deadline_ms = fields.GetInteger("deadline_ms", 1, kMaxDeadlineMs)) {
+  if (const auto deadline_ms = fields.GetInteger("deadline_ms", 1, kMaxRequestDeadlineMs)) {
     request.deadline = std::chrono::milliseconds(*deadline_ms);
   }
   request.accuracy_floor = fields.GetNumber("accuracy_floor", 0, 1);

@@ -16,6 +16,7 @@ namespace seqsplit {
 
 // JSON readers that use doubles keep such a seed exact.
 inline constexpr size_t kRandomSeedBytes = 6;
+inline constexpr int kMaxRequestDeadlineMs = 3'600'000;
 
 // A request for a chat completion, a text completion or a response.
 struct GenerationRequest {

@@ -134,6 +134,18 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   return list;
 }
 
+void ApplyKeyDeadline(const RequestContext& context, GenerateCall& call) {
+  const std::chrono::milliseconds deadline(context.principal.whole_document_deadline_ms);
+  const bool is_read_whole = std::ranges::all_of(
+      call.prompt_variants,
+      [](const PromptVariant& variant) { return variant.selection_step.empty(); });
+  call.has_key_deadline =
+      is_read_whole && !call.deadline && !call.is_flex &&
+      std::cmp_greater_equal(call.header.prompt_tokens_size(), kMinDocumentTokenCount) &&
+      deadline > context.services.cluster.GetSettings()->deadline;
+  if (call.has_key_deadline) call.deadline = deadline;
+}
+
 void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
                     std::span<const ChatMessage> messages, const ChatOptions& options) {
   if (prompt_prefix.size() < kMinDocumentTokenCount) return;

@@ -52,6 +52,10 @@ RoutingOptions BuildRoutingOptions(const RequestContext& context);
 PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
                                      const PassageOptions& options);
 
+// Gives `call` the whole_document_deadline_ms of the caller's key, if it has no deadline of its own
+// and a long prompt of which no passages can be selected.
+void ApplyKeyDeadline(const RequestContext& context, GenerateCall& call);
+
 // Embeds the documents of a prompt whose question has not arrived. Call it on a worker thread.
 void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
                     std::span<const ChatMessage> messages, const ChatOptions& options);

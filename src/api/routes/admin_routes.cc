@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "api/people/people.h"
+#include "api/requests/generation_request.h"
 #include "api/routes/route.h"
 
 namespace seqsplit {
@@ -89,9 +90,17 @@ std::optional<std::string> ParseGroup(RequestFields& fields) {
   return group;
 }
 
-json FormatNewKey(const std::string& api_key, const ChangeApplied& applied) {
+std::optional<int> ParseWholeDocumentDeadline(RequestFields& fields) {
+  return fields.GetInteger("whole_document_deadline_ms", 0, kMaxRequestDeadlineMs);
+}
+
+json FormatChangedKey(const ChangeApplied& applied) {
   const WriteRegistryCall& write = applied.writes.back();
-  json reply = FormatPrincipalJson(ParseApiKeyEntry(write.key, write.value.value()).value());
+  return FormatPrincipalJson(ParseApiKeyEntry(write.key, write.value.value()).value());
+}
+
+json FormatNewKey(const std::string& api_key, const ChangeApplied& applied) {
+  json reply = FormatChangedKey(applied);
   reply["api_key"] = api_key;
   return reply;
 }
@@ -100,7 +109,8 @@ ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
   Principal person{.name = fields.GetString("name").value_or(""),
-                   .group = ParseGroup(fields).value_or("")};
+                   .group = ParseGroup(fields).value_or(""),
+                   .whole_document_deadline_ms = ParseWholeDocumentDeadline(fields).value_or(0)};
   if (person.name.empty() || person.name.size() > kMaxNameBytes) {
     fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
   }
@@ -117,6 +127,19 @@ ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {
                        return BuildKeyCreation(read_registry, person, HashApiKey(api_key));
                      },
                      std::bind_front(FormatNewKey, api_key)};
+}
+
+ApiResult<AdminChange> ParseKeyUpdate(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  const std::optional<int> deadline_ms = ParseWholeDocumentDeadline(fields);
+  if (!deadline_ms) fields.RejectValue("whole_document_deadline_ms", "an integer; 0 removes it");
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  return AdminChange{
+      [id = context.id, deadline_ms = deadline_ms.value()](const RegistryReader& read_registry) {
+        return BuildDeadlineChange(read_registry, id, deadline_ms);
+      },
+      FormatChangedKey};
 }
 
 ApiResult<AdminChange> ParseKeyRotation(const RequestContext& context) {
@@ -243,6 +266,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
   add_change("POST", "/v1/admin/keys", ParseKeyCreation);
   add_change("POST", "/v1/admin/confirmed_keys", ParseKeyConfirmation);
   add_change("POST", "/v1/admin/keys/{id}/rotate", ParseKeyRotation);
+  add_change("POST", "/v1/admin/keys/{id}", ParseKeyUpdate);
   add_change("POST", "/v1/admin/next_key", ParseNextKeyChange);
   add_change("DELETE", "/v1/admin/keys/{id}", std::bind_front(ParseDeletion, BuildKeyRevocation));
   add_change("DELETE", "/v1/admin/people/{id}", std::bind_front(ParseDeletion, BuildPersonPurge));

@@ -162,6 +162,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     call.header.set_principal(context.principal.id);
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
+    ApplyKeyDeadline(context, call);
     // A later choice starts after the first one's prefill, and its deadline counts from then.
     call.is_later_choice = !calls.empty();
     if (!call.is_later_choice) {

@@ -44,6 +44,8 @@ class PlanNegotiation {
   // These three are durations from the request's last byte.
   Duration GetElapsedTime() const { return context_.GetTime() - start_time_; }
   Duration GetDeadline() const { return deadline_; }
+  // Returns the time after which a first token counts as late.
+  Duration GetOnTimeLimit() const { return on_time_limit_; }
   Duration GetPredictedTime() const { return predicted_time_; }
   Duration GetRemainingTime() const { return deadline_ - GetElapsedTime(); }
   // True if the request must be refused because at most `margin` of its deadline remains. Never
@@ -63,6 +65,7 @@ class PlanNegotiation {
   Instant creation_time_;
   Instant start_time_;
   Duration deadline_;
+  Duration on_time_limit_;
   bool has_default_token_limit_;
   wire::PlanRequest request_;
   NodeId asked_scheduler_;

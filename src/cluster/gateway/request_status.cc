@@ -30,7 +30,7 @@ void RequestStatus::RecordRequest(const PlanNegotiation& negotiation) {
                         ? wire::RequestSummary::KIND_SPECULATIVE
                         : wire::RequestSummary::KIND_NEW);
   summary_.set_prompt_token_count(request.prompt_token_count());
-  summary_.set_deadline_us(negotiation.GetDeadline().count());
+  summary_.set_deadline_us(negotiation.GetOnTimeLimit().count());
   summary_.set_principal(negotiation.GetPrincipal());
   summary_.set_retry_key(request.retry_key());
 }

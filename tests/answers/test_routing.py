@@ -123,7 +123,7 @@ def test_plain_text_keeps_the_facts_and_serves_the_question(cluster, layout):
     # The whole prompt exceeds the context, so only passages can be read.
     content = layout.format(document=3 * CONTRACT, facts=facts, question=LAW_QUESTION)
     node = cluster.nodes[0]
-    reply = node.request_json(CHAT_PATH, build_chat_body(content, 1))
+    reply = node.request_json(CHAT_PATH, build_chat_body(content, 1, scope="passages"))
     kept_ranges = node.request_json(f"/v1/records/{reply['id']}/sources")["kept_ranges"]
     for expected_text in (facts, LAW_QUESTION, "governed by"):
         assert any(expected_text in kept_range["text"] for kept_range in kept_ranges)

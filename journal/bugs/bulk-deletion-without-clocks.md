@@ -22,6 +22,9 @@ the backup also has the entries of generations that are still open.
 **Cost.** 24 bytes in a record; one catalog entry and up to two markers for each generation. A generation's first token waits for one majority write, which starts with the prefill. So it also waits while a majority's disks hang, until they count as failed after 5 s.
 On three nodes of one busy host with `random:tiny`, the first request after a deletion took 0.7 to 1.6 ms longer than the second (medians of 30, three runs).
 
+That wait was first longer in two cases. The write did not count a store that was catching up, although it reads nothing from it, so one emptied and one hung disk of three delayed the token.
+And if the write itself found a majority's disks full, it was repeated for 3 s before those counted as failed. `RecordWriterTest` has both.
+
 **Limits.** An undelivered record of a gateway that was cut off between the check of its key and that write is not covered. Nor is a generation that the whole majority lost in an unnoticed rollback.
 If a clock has ever been ahead, a trial restore's deletion covers its predecessor's records up to that time when the two are merged.
 

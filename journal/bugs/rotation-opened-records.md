@@ -21,6 +21,15 @@ gives the same reply. A 200 lets the admin read, and any other reply loses Ana h
 
 Rejected: a new owner ID for the new key. It needs no checks, but a mistaken rotation would split a person's records for good, and a purge would need every ID. Refusing a rotation without the field would stop a script that replaces a leaked key.
 
-**Cost.** With such a key, a cancellation or deletion reads its record first, and a list reads past the hidden records. **Limit.** The key still shares the person's cached context, so `cached_tokens` confirms a text that its holder already has.
+**Cost.** With such a key, a cancellation or deletion reads its record first, and a list reads past the hidden records.
+
+**What the first fix missed.** It checked only calls that name a record. "Delete all" with the new key erased the hidden records, which a later handover was meant to open, and `cached_tokens` confirmed a guessed text (1,024 tokens in the test).
+Generations, conversations, cached context, embeddings and prompt dates are now separate for each `first_readable_rotation`.
+
+| Design for bulk deletions | Result |
+|---|---|
+| Refuse them for such a key | Not built. The page could delete no conversation |
+| List the readable records, and delete each | Not built. It misses absent and unstored ones |
+| Put the value into generation IDs and conversation hashes | Chosen. The rule that applies markers is unchanged, and an ID keeps 44 random bits. After a handover, deleting a conversation takes one change for each earlier rotation without records |
 
 **Tests.** `tests/api/test_record_handover.py`.

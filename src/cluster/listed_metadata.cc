@@ -11,6 +11,8 @@ using nlohmann::json;
 
 namespace {
 
+constexpr char kScopeSeparator = '\xff';  // No valid UTF-8 has this byte.
+
 // Returns an empty key for a record without earlier turns.
 std::string FindLegacyFirstMessageKey(const std::string& api_metadata) {
   if (!api_metadata.contains(R"("role":"assistant")")) return "";
@@ -31,6 +33,17 @@ std::string FindLegacyFirstMessageKey(const std::string& api_metadata) {
 
 }  // namespace
 
+std::string FormatScopedConversation(const ScopedConversation& scoped) {
+  if (scoped.first_readable_rotation == 0) return scoped.conversation;
+  return scoped.conversation + kScopeSeparator + std::to_string(scoped.first_readable_rotation);
+}
+
+ScopedConversation ParseScopedConversation(const std::string& text) {
+  const size_t offset = text.find(kScopeSeparator);
+  if (offset == std::string::npos) return {.conversation = text};
+  return {text.substr(0, offset), std::stoi(text.substr(offset + 1))};
+}
+
 std::string FormatLegacyFirstMessageKey(size_t byte_count) {
   return fmt::format("{} bytes", byte_count);
 }
@@ -47,7 +60,8 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
 ListedMetadata ParseListedMetadata(const std::string& api_metadata) {
   const auto is_listed = [](int depth, json::parse_event_t event, const json& key) {
     return depth != 1 || event != json::parse_event_t::key || key == "model" || key == "metadata" ||
-           key == "prompt_time" || key == "rotation_count" || key == "earlier_turns";
+           key == "prompt_time" || key == "rotation_count" || key == "earlier_turns" ||
+           key == "first_readable_rotation";
   };
   json listed = json::parse(api_metadata, is_listed, /*allow_exceptions=*/false);
   if (!listed.is_object()) return {};
@@ -59,8 +73,13 @@ ListedMetadata ParseListedMetadata(const std::string& api_metadata) {
       turns.is_object() && turns["first_message_key"].is_string()) {
     result.first_message_hash = HashPromptKey(turns["first_message_key"].get<std::string>());
   }
+  if (const json& rotation = listed["first_readable_rotation"]; rotation.is_number_integer())
+    result.first_readable_rotation = rotation.get<int>();
   if (json& user = listed["metadata"]; user.is_object() && user["conversation"].is_string()) {
-    result.conversation_hash = HashConversation(user["conversation"].get<std::string>());
+    const ScopedConversation scoped{user["conversation"].get<std::string>(),
+                                    result.first_readable_rotation};
+    if (!scoped.conversation.empty())
+      result.conversation_hash = HashConversation(FormatScopedConversation(scoped));
     result.has_turn_index = user.contains("turn_index");
   }
   return result;

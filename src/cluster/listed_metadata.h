@@ -15,7 +15,19 @@ struct ListedMetadata {
   uint64_t conversation_hash = 0;   // As in wire::RecordMetadata.
   uint64_t first_message_hash = 0;  // As in wire::RecordMetadata.
   bool has_turn_index = false;      // As in wire::RecordMetadata.
+  int first_readable_rotation = 0;  // As in the Principal that created the record.
 };
+
+// A key that does not open a person's earlier records must not delete them. So conversations and
+// generations are separate for each Principal::first_readable_rotation.
+struct ScopedConversation {
+  std::string conversation;  // The value of `metadata.conversation`, which is valid UTF-8.
+  int first_readable_rotation = 0;
+};
+
+// Returns the value of DeleteCall::conversation. Its hash is stored, so the function never changes.
+std::string FormatScopedConversation(const ScopedConversation& scoped);
+ScopedConversation ParseScopedConversation(const std::string& text);
 
 // Returns default values if `serialized_header` or its api_metadata is invalid.
 ListedMetadata ExtractListedMetadata(const std::string& serialized_header);
@@ -33,7 +45,7 @@ bool IsFlexResponse(const wire::ResponseHeader& header);
 // The result is stored, so the function never changes. Returns 0 for an empty key.
 uint64_t HashPromptKey(std::string_view prompt_key);
 
-// The same for the value of `metadata.conversation`.
+// The same for a result of FormatScopedConversation.
 uint64_t HashConversation(std::string_view conversation);
 
 }  // namespace seqsplit

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from api_support import CHAT_PATH, build_chat_body, create_key
 from local_cluster import run_seqsplit
 from seqsplit_client import Client
@@ -54,6 +55,52 @@ def test_rotated_key_opens_earlier_records_only_after_a_handover(cluster):
     assert account["handover_count"] == 1
     assert account["last_handover_admin_id"] == node.request_json("/v1/me")["person_id"]
     assert abs(account["last_handover_unix_ms"] / 1000 - time.time()) < 600
+
+
+@pytest.mark.parametrize(
+    ("path", "metadata"),
+    [
+        ("without-conversation", {}),
+        ("without-conversation", {"conversation": ""}),
+        ("from-programs", {"conversation": "lease"}),
+        ("conversations/lease", {"conversation": "lease"}),
+        ("conversations/lease", {"conversation": "lease", "turn_index": "0"}),
+    ],
+)
+def test_bulk_deletion_covers_exactly_the_records_that_its_key_opens(cluster, path, metadata):
+    node, key = cluster.nodes[0], create_key(cluster, "Eve")
+
+    def create_record(api_key):
+        body = BODY | {"metadata": metadata}
+        return node.request_json("/v1/responses", body, api_key=api_key)["id"]
+
+    def delete_records(api_key):
+        cluster.nodes[1].request_json(f"/v1/records/{path}", method="DELETE", api_key=api_key)
+        assert list_ids(node, api_key) == []
+
+    first_id = create_record(key["api_key"])
+    second_id = create_record(rotate_key(node, key))
+    api_key = rotate_key(node, key)
+    create_record(api_key)
+    delete_records(api_key)
+    api_key = rotate_key(node, key, hand_over_records=True)
+    assert list_ids(node, api_key) == [second_id, first_id]
+    delete_records(api_key)
+
+
+def test_rotated_key_shares_earlier_cached_context_only_after_a_handover(cluster):
+    node, key = cluster.nodes[0], create_key(cluster, "Flo")
+    body = build_chat_body("The monthly rent is $100. " * 40)
+
+    def count_cached_tokens(api_key):
+        usage = node.request_json(CHAT_PATH, body, api_key=api_key)["usage"]
+        return usage["prompt_tokens_details"]["cached_tokens"]
+
+    assert count_cached_tokens(key["api_key"]) == 0
+    api_key = rotate_key(node, key)
+    assert count_cached_tokens(api_key) == 0
+    assert count_cached_tokens(api_key) > 0
+    assert count_cached_tokens(rotate_key(node, key, hand_over_records=True)) > 0
 
 
 def test_own_rotation_keeps_exactly_the_records_of_the_old_key(cluster):

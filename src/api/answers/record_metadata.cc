@@ -56,6 +56,8 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   WriteOptional(encoded, "previous_response_id", metadata.previous_response_id);
   WriteOptional(encoded, "thinking_markers", metadata.thinking_markers);
   WriteOptional(encoded, "rotation_count", metadata.rotation_count);
+  if (metadata.first_readable_rotation > 0)
+    encoded["first_readable_rotation"] = metadata.first_readable_rotation;
   WriteOptional(encoded, "earlier_turns", metadata.earlier_turns);
   WriteOptional(encoded, "prompt_time", metadata.prompt_time);
   WriteOptional(encoded, "call_syntax", metadata.call_syntax);
@@ -86,6 +88,7 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     ReadOptional(encoded, "previous_response_id", metadata.previous_response_id);
     ReadOptional(encoded, "thinking_markers", metadata.thinking_markers);
     ReadOptional(encoded, "rotation_count", metadata.rotation_count);
+    metadata.first_readable_rotation = encoded.value("first_readable_rotation", 0);
     ReadOptional(encoded, "earlier_turns", metadata.earlier_turns);
     ReadOptional(encoded, "prompt_time", metadata.prompt_time);
     ReadOptional(encoded, "call_syntax", metadata.call_syntax);

@@ -27,6 +27,19 @@ bool Principal::CanReadRecord(std::string_view api_metadata) const {
   return metadata.is_object() && metadata.value("rotation_count", 0) >= first_readable_rotation;
 }
 
+std::string Principal::GetCacheScope() const {
+  const std::string scope = GetEmbeddingScope();
+  return scope == id ? "" : scope;
+}
+
+std::string Principal::GetEmbeddingScope() const {
+  return group.empty() ? GetPrivateScope() : "group/" + group;
+}
+
+std::string Principal::GetPrivateScope() const {
+  return first_readable_rotation == 0 ? id : id + "/" + std::to_string(first_readable_rotation);
+}
+
 nlohmann::json FormatPrincipalJson(const Principal& principal) {
   const RecordHandoverNotice& handover = principal.record_handover;
   nlohmann::json json = {

@@ -48,9 +48,11 @@ struct Principal {
   // `api_metadata` is that of one of the person's records, or its listed part.
   bool CanReadRecord(std::string_view api_metadata) const;
   // Returns the value of ResponseHeader::cache_scope.
-  std::string GetCacheScope() const { return group.empty() ? "" : "group/" + group; }
+  std::string GetCacheScope() const;
   // Returns a value that only the people who may share cached embeddings have in common.
-  std::string GetEmbeddingScope() const { return group.empty() ? id : GetCacheScope(); }
+  std::string GetEmbeddingScope() const;
+  // Returns a value that only the person's keys with this first_readable_rotation have in common.
+  std::string GetPrivateScope() const;
 };
 
 std::optional<Role> ParseRole(std::string_view name);

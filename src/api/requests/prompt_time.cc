@@ -33,8 +33,9 @@ Awaitable<ApiResult<std::optional<PromptTime>>> SelectPromptTime(
     const RequestContext& context, std::span<const ChatMessage> messages, ChatOptions& options) {
   ApiServices& services = context.services;
   if (!services.tokenizer.IsUsedByChatTemplate("strftime_now")) co_return std::nullopt;
-  const ConversationKeys keys = co_await context.RunOnWorker(
-      [&] { return ComputeConversationKeys(context.principal.id, messages, options); });
+  const ConversationKeys keys = co_await context.RunOnWorker([&] {
+    return ComputeConversationKeys(context.principal.GetPrivateScope(), messages, options);
+  });
   std::optional<std::time_t>& time = options.unix_time_s;
   if (!time && !keys.previous_prompt_key.empty()) {
     time = services.conversation_times.FindTime(keys.previous_prompt_key);

@@ -119,6 +119,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   request.metadata.normalized_fingerprint = context.request_identity.normalized_fingerprint;
   request.principal_id = context.principal.id;
   request.metadata.rotation_count = context.principal.rotation_count;
+  request.metadata.first_readable_rotation = context.principal.first_readable_rotation;
   if (!request.metadata.earlier_turns)
     request.metadata.earlier_turns = LinkEarlierTurns(request.messages, /*previous=*/nullptr);
   request.metadata.model_name = services.settings.model_name;

@@ -5,8 +5,10 @@
 
 #include "api/answers/chat_format.h"
 #include "api/answers/responses_format.h"
+#include "api/people/people.h"
 #include "api/routes/record_deletion.h"
 #include "api/routes/route.h"
+#include "cluster/listed_metadata.h"
 #include "http_client/http_client.h"
 #include "tokenizer/utf8.h"
 
@@ -60,6 +62,37 @@ RouteResult CancelResponse(RequestContext& context) {
   co_return BuildJsonResponse(ResponsesFormat().FormatBody(answer));
 }
 
+// Deletes the conversation `context.id` in each scope whose records the caller's key opens.
+RouteResult DeleteInReadableScopes(RequestContext& context, bool includes_program_conversations) {
+  const Principal& caller = context.principal;
+  const ReadRegistryCall read_call{.key_prefix = std::string(kRevokedKeyPrefix)};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const RegistryRead revoked_keys,
+      (co_await context.RunCall<RegistryRead, ReadRegistryCall>(read_call)));
+  std::set<int> rotations;
+  rotations.insert(caller.first_readable_rotation);
+  // A bulk deletion with the rotation 0 covers every scope by itself.
+  if (!context.id.empty() || caller.first_readable_rotation > 0) {
+    for (const auto& [registry_key, value] : revoked_keys.entries) {
+      const std::optional<Principal> key = ParseApiKeyEntry(registry_key, value);
+      if (key && key->id == caller.id &&
+          key->first_readable_rotation > caller.first_readable_rotation)
+        rotations.insert(key->first_readable_rotation);
+    }
+  }
+  ApiResult<ChangeApplied> change;
+  for (const int rotation : rotations) {
+    const DeleteCall call{.principal = caller.id,
+                          .authorizing_key = caller.registry_key,
+                          .conversation = FormatScopedConversation({context.id, rotation}),
+                          .includes_program_conversations = includes_program_conversations};
+    change = co_await context.RunCall<ChangeApplied, DeleteCall>(call);
+    if (!change) co_return std::unexpected(change.error());
+  }
+  co_return BuildChangeResponse(
+      *change, {{"id", context.id}, {"object", "conversation"}, {"deleted", true}});
+}
+
 // A client chooses this ID, so it can have any character. A path without one selects the records
 // without a conversation.
 RouteResult DeleteConversation(RequestContext& context) {
@@ -67,23 +100,11 @@ RouteResult DeleteConversation(RequestContext& context) {
   if (!IsValidUtf8(context.id)) {
     co_return MakeApiError(400, "invalid_value", "The conversation ID is not UTF-8.");
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const ChangeApplied change,
-      (co_await context.RunCall<ChangeApplied, DeleteCall>(
-          std::string(), context.principal.id, context.principal.registry_key, context.id)));
-  co_return BuildChangeResponse(
-      change, {{"id", context.id}, {"object", "conversation"}, {"deleted", true}});
+  co_return co_await DeleteInReadableScopes(context, /*includes_program_conversations=*/false);
 }
 
 RouteResult DeleteProgramRecords(RequestContext& context) {
-  const DeleteCall call{.principal = context.principal.id,
-                        .authorizing_key = context.principal.registry_key,
-                        .conversation = "",
-                        .includes_program_conversations = true};
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change,
-                               (co_await context.RunCall<ChangeApplied, DeleteCall>(call)));
-  co_return BuildChangeResponse(change,
-                                {{"id", ""}, {"object", "conversation"}, {"deleted", true}});
+  return DeleteInReadableScopes(context, /*includes_program_conversations=*/true);
 }
 
 Awaitable<ApiResult<RecordsListed>> ReadRecordList(const RequestContext& context,

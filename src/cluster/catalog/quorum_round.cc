@@ -132,7 +132,12 @@ bool QuorumRound::HaveConsistentProcessIds(const std::set<NodeId>& voters) const
 }
 
 bool QuorumRound::IsVote(const wire::QuorumReply& reply) const {
-  return IsVoting(reply.status()) && reply.status().slot() == context_.storage_set.GetSlot() &&
+  const wire::StoreStatus& status = reply.status();
+  // Such a round reads nothing, so it also counts a store that can lack earlier changes.
+  const bool is_write_only = goal_ == Goal::kStored && !request_.quorum_request().has_ballot();
+  const bool is_eligible = IsVoting(status) || (is_write_only && status.is_verified() &&
+                                                !status.state().is_outdated_copy());
+  return is_eligible && status.slot() == context_.storage_set.GetSlot() &&
          (goal_ == Goal::kMerged || reply.is_stored()) &&
          GetRank(reply.acceptor().promised()) == GetRank(request_.quorum_request().ballot());
 }

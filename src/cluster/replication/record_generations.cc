@@ -11,9 +11,24 @@ namespace {
 
 constexpr int64_t kMaxGenerationDurationMs = std::chrono::days(7) / std::chrono::milliseconds(1);
 
+// These bits of a generation ID have the first_readable_rotation of the generation's records.
+constexpr int kRotationShift = 48;
+constexpr uint64_t kRotationMask = ~uint64_t{0} << kRotationShift;
+
+uint64_t EncodeRotation(int first_readable_rotation) {
+  return static_cast<uint64_t>(first_readable_rotation) << kRotationShift;
+}
+
 std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& context,
-                                                 const std::string& principal) {
+                                                 const std::string& principal,
+                                                 int first_readable_rotation) {
   std::vector<uint64_t> ids = context.catalog.ListGenerationIds(principal);
+  if (first_readable_rotation > 0) {
+    std::erase_if(ids, [&](uint64_t id) {
+      return (id & kRotationMask) != EncodeRotation(first_readable_rotation);
+    });
+    return ids;
+  }
   ids.push_back(kLegacyGenerationId);
   const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
   for (uint32_t epoch = 0; epoch < identity.epoch(); ++epoch)
@@ -52,6 +67,15 @@ wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
   return marker;
 }
 
+// A response needs only two disks. A failed store keeps the entry in memory until it recovers.
+QuorumRound::Goal SelectRoundGoal(const ReplicationContext& context) {
+  std::set<NodeId> writable_nodes = context.storage_set.GetMembers();
+  std::erase_if(writable_nodes,
+                [&](const NodeId& node) { return !context.directory.IsWritable(node); });
+  using enum QuorumRound::Goal;
+  return context.storage_set.HasQuorum(writable_nodes) ? kStored : kMerged;
+}
+
 }  // namespace
 
 wire::CatalogEntry BuildGenerationEntry(const ReplicationContext& context,
@@ -74,12 +98,15 @@ wire::CatalogEntry BuildGenerationEntry(const ReplicationContext& context,
 Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
                                           const DeleteCall& call) {
   Catalog::Entries markers;
-  if (const uint64_t hash = HashConversation(call.conversation.value()); hash != 0) {
+  const ScopedConversation scoped = ParseScopedConversation(call.conversation.value());
+  if (!scoped.conversation.empty()) {
+    const uint64_t hash = HashConversation(call.conversation.value());
     *markers.Add() = BuildConversationMarker(context, FormatConversationKey(call.principal, hash),
                                              /*generation=*/nullptr);
     return markers;
   }
-  for (const uint64_t id : ListDeletableGenerationIds(context, call.principal)) {
+  for (const uint64_t id :
+       ListDeletableGenerationIds(context, call.principal, scoped.first_readable_rotation)) {
     const wire::CatalogEntry* generation = context.catalog.Find(
         wire::CatalogEntry::GENERATION, FormatGenerationKey(call.principal, id));
     const auto add_marker = [&](uint64_t scope) {
@@ -107,7 +134,7 @@ void RecordGenerations::PrepareGeneration(const wire::ResponseHeader& header) {
   // Without a majority, the request's key was checked before this node was cut off.
   if (context_.storage_set.HasQuorum(reachable_nodes) && connections != connections_) {
     connections_ = std::move(connections);
-    ids_by_principal_.clear();
+    open_ids_.clear();
   }
   SelectGeneration(header);
 }
@@ -115,9 +142,10 @@ void RecordGenerations::PrepareGeneration(const wire::ResponseHeader& header) {
 uint64_t RecordGenerations::SelectGeneration(const wire::ResponseHeader& header) {
   const ListedMetadata listed = ParseListedMetadata(header.api_metadata());
   if (listed.conversation_hash != 0 && listed.has_turn_index) return 0;
-  uint64_t& id = ids_by_principal_[header.principal()];
+  uint64_t& id = open_ids_[{header.principal(), listed.first_readable_rotation}];
   if (AcceptsRecord(id, header)) return id;
-  id = MakeGenerationId(context_.random());
+  id = (MakeGenerationId(context_.random()) & ~kRotationMask) |
+       EncodeRotation(listed.first_readable_rotation);
   unconfirmed_entries_[id] = BuildGenerationEntry(context_, header.principal(), id);
   context_.catalog.MergeEntry(unconfirmed_entries_[id]);
   Poll();
@@ -144,7 +172,7 @@ bool RecordGenerations::AcceptsRecord(uint64_t generation_id,
 void RecordGenerations::Poll() {
   if (round_) {
     const QuorumRound::State state = round_->Poll();
-    if (state == QuorumRound::State::kPending) return;
+    if (state == QuorumRound::State::kPending && round_goal_ == SelectRoundGoal(context_)) return;
     if (state == QuorumRound::State::kSucceeded) {
       for (const uint64_t id : round_ids_) unconfirmed_entries_.erase(id);
     }
@@ -157,14 +185,8 @@ void RecordGenerations::Poll() {
     round_ids_.insert(id);
     *request.add_catalog_entries() = entry;
   }
-  std::set<NodeId> writable_nodes = context_.storage_set.GetMembers();
-  std::erase_if(writable_nodes,
-                [&](const NodeId& node) { return !context_.directory.IsWritable(node); });
-  // A response needs only two disks. A failed store keeps the entry in memory until it recovers.
-  using enum QuorumRound::Goal;
-  round_.emplace(context_, sync_,
-                 context_.storage_set.HasQuorum(writable_nodes) ? kStored : kMerged,
-                 std::move(request));
+  round_goal_ = SelectRoundGoal(context_);
+  round_.emplace(context_, sync_, round_goal_, std::move(request));
 }
 
 }  // namespace seqsplit

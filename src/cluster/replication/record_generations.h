@@ -50,9 +50,11 @@ class RecordGenerations {
   ReplicationContext& context_;
   CatalogSync& sync_;
   std::map<NodeId, ConnectionEpoch> connections_;  // At the latest admission.
-  std::map<std::string, uint64_t> ids_by_principal_;
+  // The current generations, by principal and first_readable_rotation.
+  std::map<std::pair<std::string, int>, uint64_t> open_ids_;
   std::map<uint64_t, wire::CatalogEntry> unconfirmed_entries_;  // By generation ID.
   std::optional<QuorumRound> round_;
+  QuorumRound::Goal round_goal_ = QuorumRound::Goal::kStored;
   std::set<uint64_t> round_ids_;  // The generations that `round_` confirms.
 };
 

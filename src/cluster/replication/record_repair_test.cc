@@ -95,7 +95,6 @@ TEST(RecordRepairTest, LastCopyIsRestoredWithoutGracePeriod) {
 
 TEST(RecordRepairTest, IdleTrafficOf32NodesIsSmallAndIndependentOfRecords) {
   TestCluster cluster(32);
-  cluster.api_metadata = kPageMetadata;  // The limit is for an empty catalog, which has no digest.
   for (int index = 0; index < 200; ++index) cluster.CreateClosedRecord(index % 32, 2);
   for (int index = 0; index < 32; ++index) cluster.Crash(index);
   for (int index = 0; index < 32; ++index) cluster.Start(index);

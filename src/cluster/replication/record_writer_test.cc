@@ -125,7 +125,6 @@ TEST(RecordWriterTest, CopiesSeenBeforeTheLeaseDoNotCommit) {
 
 TEST(RecordWriterTest, ReplyOfAnotherReplicaVoidsTheAcknowledgementOfAReplacedDisk) {
   TestCluster cluster(3);
-  cluster.api_metadata = kPageMetadata;
   cluster.GetNode(0).is_disk_stalled = cluster.GetNode(2).is_disk_stalled = true;
   cluster.CreateRecord(0, 1);
   const ClusterView stale_view = cluster.GetNode(0).view;
@@ -141,6 +140,14 @@ TEST(RecordWriterTest, ReplyOfAnotherReplicaVoidsTheAcknowledgementOfAReplacedDi
   EXPECT_EQ(cluster.GetCommittedCount(0), -1);
   cluster.Partition({0, 0, 0});
   cluster.RunFor(1s);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
+}
+
+TEST(RecordWriterTest, FullDisksOfAMajorityDoNotDelayTheFirstTokenOfAGeneration) {
+  TestCluster cluster(5);
+  for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_full = true;
+  cluster.CreateRecord(0, 1);
+  cluster.RunFor(500ms);
   EXPECT_EQ(cluster.GetCommittedCount(0), 1);
 }
 

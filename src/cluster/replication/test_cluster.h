@@ -26,9 +26,6 @@ inline wire::Token MakeTestToken(int index, bool is_last = false) {
   return token;
 }
 
-// The api_metadata of the web page's records, which need no generation.
-inline constexpr char kPageMetadata[] = R"({"metadata":{"conversation":"a","turn_index":"0"}})";
-
 struct TestNode {
   std::string machine_id;
   bool is_running = false;

@@ -77,5 +77,23 @@ TEST(CitationLocationsTest, PageMatchesOnlyIfItsSubjectIsOnIt) {
        {"Copies cost $75 per page 3 times a year.", ""}});
 }
 
+TEST(CitationLocationsTest, QuotedNameDoesNotReplaceTheSubjectOfAPage) {
+  ExpectCitations(CitationKind::kPage,
+                  {{"Section 2 of “lease” is on page 2.", "+[lease 2]"},
+                   {"It is on page 1 of “lease”.", "-[lease 2]"},
+                   {"“Law” has $4,000 on page 3.", "+[lease 3]"},
+                   {"“Ohio” is on page 2, and “Pets” on page 3.", "+[lease 2]-[rider 1]"}});
+}
+
+TEST(CitationLocationsTest, QuotedTitleIsNoSubjectOfAPage) {
+  constexpr std::string_view kDocument = "OFFICE LEASE AGREEMENT\nOf 2026.\n\fNo pets are allowed.";
+  const CitationContext context{{}, kDocument.substr(kDocument.find("No pets"))};
+  const auto is_confirmed = [&](std::string_view answer) {
+    return !CheckCitations(answer, {&kDocument, 1}, context).at(0).match.empty();
+  };
+  EXPECT_FALSE(is_confirmed("Page 1 of the “Office Lease” forbids pets."));
+  EXPECT_TRUE(is_confirmed("Page 2 of the “Office Lease” forbids pets."));
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -79,7 +79,10 @@ CitedDocument::CitedDocument(std::string_view text, TextOrigin origin)
     : text_(text), origin_(origin) {
   static const TextPattern kLabel(R"(^\s*(?:Document|File)(?: \d+)?: (.{1,1024}?)\r?\n)");
   static const TextPattern kMarkup(R"(\[(?:deleted: |inserted: |comment))");
-  if (const auto label = kLabel.FindFirstMatch(text)) file_name_ = (*label)[1];
+  const auto label = kLabel.FindFirstMatch(text);
+  if (label) file_name_ = (*label)[1];
+  const size_t title_offset = text.find_first_not_of(" \t\r\n\f", label ? (*label)[0].size() : 0);
+  title_end_ = text.substr(0, text.find_first_of(".\n\f", title_offset)).end();
   has_markup_ = kMarkup.OccursIn(text);
   for (const char& byte : text) {
     if (byte == '\f') page_breaks_.push_back(&byte);
@@ -138,6 +141,7 @@ std::optional<TextLocation> CitedDocument::LocateMatch(std::string_view match) c
                       .origin = origin_,
                       .file_name = file_name_,
                       .has_page_breaks = !page_breaks_.empty(),
+                      .is_in_title = text.end() <= title_end_,
                       .first_page = get_page(text.begin()),
                       .last_page = get_page(text.end())};
 }

@@ -21,6 +21,7 @@ struct TextLocation {
   TextOrigin origin = TextOrigin::kDocument;
   std::string_view file_name;    // Empty if the document has no line "Document: NAME".
   bool has_page_breaks = false;  // Of the document.
+  bool is_in_title = false;      // Up to the first full stop or line end after the label.
   int first_page = 1;
   int last_page = 1;
 };
@@ -76,6 +77,7 @@ class CitedDocument {
   std::string_view text_;
   TextOrigin origin_;
   std::string_view file_name_;
+  const char* title_end_ = nullptr;
   std::vector<const char*> page_breaks_;
   bool has_markup_ = false;
   // Each is built for its first search.

@@ -20,14 +20,32 @@ bool AreInOneSentence(const Citation& first, const Citation& second) {
   return !kSentenceEnd.OccursIn({first.text.end() - 1, second.text.begin() + 1});
 }
 
+// From the most specific. A name is a quoted heading, party or defined term.
+enum class SubjectKind : uint8_t { kWording, kAmount, kSection, kName, kNone };
+
+SubjectKind GetSubjectKind(const Citation& citation) {
+  static const TextPattern kName(R"(^[A-Z][^\s\d]*+(?: (?:[A-Z][^\s\d]*+|of|and|the|&)){0,7}\z)");
+  if (citation.kind == CitationKind::kAmount) return SubjectKind::kAmount;
+  if (citation.kind == CitationKind::kSection) return SubjectKind::kSection;
+  const bool is_name = kName.OccursIn(citation.text);
+  const auto names_document = [&](const TextLocation& location) {
+    return location.is_in_title &&
+           (is_name || !IntersectViews(location.text, location.file_name).empty());
+  };
+  if (IsPage(citation) || std::ranges::any_of(citation.locations, names_document))
+    return SubjectKind::kNone;
+  return is_name ? SubjectKind::kName : SubjectKind::kWording;
+}
+
 // Returns the locations of the most specific kind among `citations`.
 std::vector<TextLocation> ListSubjectLocations(std::span<const Citation> citations) {
   std::vector<TextLocation> locations;
-  for (const CitationKind kind :
-       {CitationKind::kQuotation, CitationKind::kAmount, CitationKind::kSection}) {
+  for (const SubjectKind kind :
+       {SubjectKind::kWording, SubjectKind::kAmount, SubjectKind::kSection, SubjectKind::kName}) {
     for (const Citation& citation : citations) {
+      if (GetSubjectKind(citation) != kind) continue;
       for (const TextLocation& location : citation.locations) {
-        if (citation.kind == kind && location.origin != TextOrigin::kQuestion &&
+        if (location.origin != TextOrigin::kQuestion &&
             locations.size() < kMaxSubjectLocationCount) {
           locations.push_back(location);
         }

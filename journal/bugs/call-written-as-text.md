@@ -17,9 +17,20 @@ Each option ran on the 2B, with three questions that need another call and one t
 | That, and "do not guess" after the result | 0 | 2 | Yes |
 | That, and "do not guess" after the question | 0 | 0 | No |
 
-An answer from earlier results is what `none` is for, so no instruction is added. JSON that a user asks for is unaffected, because the marker is then not the best token.
+An answer from earlier results is what `none` is for, so no instruction follows the question. JSON that a user asks for is unaffected, because the marker is then not the best token.
 The header's `grammar.forbidden_call_marker` turns the rule on, so records of 0.2.4 keep their tokens.
+
+**That guess was partly right.** With a weather tool, 4 of 7 requests that needed another call still got one as text. There `[{"` was the best token, with the marker 0.1 to 3.2 below it.
+
+| Further option, on the 2B | Calls as text | Invented values |
+|---|---|---|
+| None | 4 of 7 | 2 of 7 |
+| `[{"` counts as a call if the marker is within 5. No margin separates: a call had 5.8, and a requested JSON list 6.5 | 2 of 7 | 4 of 7 |
+| "Use the tool results in this conversation. No further tool call is possible, so say so if a result that you need is missing", after the question | 0 of 6 | 3 of 6 |
+| **Added:** the same in the system message, if the conversation has a tool result | 0 of 6 | 0 of 6; 1 after token 40 |
+
+The last two rows are four of those requests and two for another tool, each up to 40 tokens. In both rows, all six further questions that an earlier result answered used it. With the system message, one of nine requests for JSON got the earlier call with its result.
 
 **Limit.** The model can invent the value that it could not look up, as it can for any question that its prompt does not answer.
 
-**Test.** `ConstrainedSamplingTest.WordReplacesTheMarkerOfAForbiddenCall`.
+**Test.** `ConstrainedSamplingTest.WordReplacesTheMarkerOfAForbiddenCall`, `tests/answers/test_tool_choice.py`.

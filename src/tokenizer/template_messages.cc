@@ -85,14 +85,19 @@ void ConvertResultsToUserMessages(std::vector<TemplateMessage>& messages) {
   }
 }
 
-void DescribeTools(std::vector<TemplateMessage>& messages, std::string_view tools_json,
-                   const ToolCallSyntax& syntax) {
+// Returns the system message's content, which then is empty or ends with a blank line.
+PromptText& StartSystemParagraph(std::vector<TemplateMessage>& messages) {
   if (messages.front().role == "system") {
     AppendTemplateText(messages.front().content, "\n\n");
   } else {
     messages.insert(messages.begin(), {.role = "system"});
   }
-  PromptText& content = messages.front().content;
+  return messages.front().content;
+}
+
+void DescribeTools(std::vector<TemplateMessage>& messages, std::string_view tools_json,
+                   const ToolCallSyntax& syntax) {
+  PromptText& content = StartSystemParagraph(messages);
   AppendTemplateText(content, "You can call these tools:\n");
   content.Append(PromptText::FromUser(tools_json));
   AppendTemplateText(content, "\n\nTo call a tool, write:\n" + syntax.marker + syntax.name_begin +
@@ -123,6 +128,12 @@ Result<std::vector<TemplateMessage>> BuildTemplateMessages(std::span<const ChatM
       std::ranges::find(std::views::reverse(results), "user", &TemplateMessage::role);
   if (last_request != results.rend()) {
     last_request->content.Append(PromptText::FromUser(options.format_instruction));
+  }
+  if (options.tools_json.empty() && std::ranges::count(messages, "tool", &ChatMessage::role) > 0) {
+    // Otherwise a model imitates the earlier call as text, or invents a result.
+    AppendTemplateText(StartSystemParagraph(results),
+                       "Use the tool results in this conversation. No further tool call is "
+                       "possible, so say so if a result that you need is missing.");
   }
   if (support.prints_tools) return results;
   ConvertResultsToUserMessages(results);

@@ -60,7 +60,8 @@ std::string RenderResults(std::string_view call_ids, std::string_view result_ids
     }
   }
   for (const char id : result_ids) messages.push_back({"tool", {id}, {}, {id}});
-  const Result<std::vector<TokenId>> tokens = tokenizer.EncodeChat(messages);
+  const Result<std::vector<TokenId>> tokens =
+      tokenizer.EncodeChat(messages, {.tools_json = "[{}]"});
   return tokens ? tokenizer.DecodeTokens(*tokens) : tokens.error().message;
 }
 

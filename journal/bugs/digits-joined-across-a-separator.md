@@ -36,6 +36,9 @@ Wrong integers for 16 spellings of a rent, greedy, as the only property and befo
 
 The 350M model miscopies digits, as in 34800 for $48,300, and still writes 97550 for "975,50 €".
 
-**Limit.** A comma that the grammar accepts is JSON's own, so "1," before another property is 1. Neither model wrote that for any of these amounts.
+**Regression.** The first rule also cut identifiers. With the pattern `^[0-9]+$`, the 2B wrote "415" for 415-555-0142 and "12" for 12-3456789. So "-", "/" and "." now continue if the prompt has
+the same digits in an identifier, which is neither a decimal number nor two ascending groups. An integer needs nine digits for that, so the year of a date still ends.
+
+**Limit.** A comma that the grammar accepts is JSON's own, so "1," before another property is 1. Neither model wrote that for any of these integers, but the 2B wrote the `number` 1.975 for "1.975,50 €" before a second property.
 
 **Tests.** `src/engine/constrained_sampling_test.cc`, `tests/answers/test_integer_schemas.py`.

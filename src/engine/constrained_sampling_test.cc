@@ -85,6 +85,28 @@ TEST(ConstrainedSamplingTest, JoinsDigitsThatTheGrammarRequires) {
             R"("5550142")");
 }
 
+TEST(ConstrainedSamplingTest, KeepsAllDigitGroupsOfAnIdentifier) {
+  constexpr char kDigitStringSchema[] = R"({"type": "string", "pattern": "^[0-9]+$"})";
+  for (const auto& [intended_text, prompt, expected_integer, expected_string] :
+       std::vector<std::array<std::string, 4>>{
+           {"415-555-0142", "Call 415-555-0142.", "4155550142", "4155550142"},
+           {"415555-1420", "(415) 555-1420", "4155551420", "4155551420"},
+           {"415.555.0142", "415.555.0142", "4155550142", "4155550142"},
+           {"12-3456789", "EIN 12-3456789", "123456789", "123456789"},
+           {"2026-03-01", "on 2026-03-01", "2026", "20260301"},
+           {"2026/0042", "No. 2026/0042", "2026", "20260042"},
+           {"12-77", "Part AB12-77", "12", "1277"},
+           {"10-15", "10-15 days", "10", "10"},
+           {"90000-120000", "$90,000-120,000", "90000", "90000"},
+           {"90000-120000", "90000-120000", "90000", "90000"},
+           {"12345678.50", "$12345678.50", "12345678", "12345678"},
+           {"975.50", "975.50-1200.00", "975", "975"}}) {
+    EXPECT_EQ(SampleAnswer(kIntegerSchema, intended_text, prompt), expected_integer);
+    EXPECT_EQ(SampleAnswer(kDigitStringSchema, '"' + intended_text + '"', prompt),
+              '"' + expected_string + '"');
+  }
+}
+
 TEST(ConstrainedSamplingTest, GrammarOfAnEarlierReleaseKeepsItsTokens) {
   EXPECT_EQ(SampleAnswer(kIntegerSchema, "975.50", "", /*ends_number_at_separator=*/false),
             "97550");

@@ -136,7 +136,11 @@ bool GrammarMatcher::EndsNumber(TokenId rejected_token,
   if (!ends_number_at_separator_ || trailing_digits_.empty()) return false;
   std::string prompt;
   for (const TokenId token_id : prompt_tokens) prompt += tokenizer_.GetTokenBytes(token_id);
-  return IsNumberTerminator(trailing_digits_, tokenizer_.GetTokenBytes(rejected_token), prompt);
+  const PrefixSearch search(*parser_);
+  const bool can_end_value = parser_->GetCommittedPosition().can_end || search.CanStartWith(',') ||
+                             search.CanStartWith('}') || search.CanStartWith(']');
+  return IsNumberTerminator(trailing_digits_, tokenizer_.GetTokenBytes(rejected_token), prompt,
+                            /*is_in_string=*/!can_end_value);
 }
 
 std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logits, size_t count,

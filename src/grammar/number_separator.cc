@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <utility>
 
 namespace seqsplit {
 namespace {
 
 constexpr std::string_view kDigits = "0123456789";
 constexpr size_t kGroupDigitCount = 3;
+// A date has at most eight digits, and an integer can be its year.
+constexpr size_t kMinIdentifierDigitCount = 9;
+constexpr size_t kMaxIdentifierByteCount = 64;
 // Unlike "," and ".", these are never decimal separators.
 constexpr std::string_view kGroupSeparators[] = {"'", "’", "_", " ", "\u00A0", "\u2009", "\u202F"};
 
@@ -60,10 +64,45 @@ std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view 
   return is_decimal;
 }
 
+// Returns whether `prompt` continues `digits` and `separator` as an identifier such as
+// 415-555-0142, which is neither a decimal number, a range nor a fraction.
+bool IsIdentifierInPrompt(std::string_view prompt, std::string_view digits, char separator,
+                          size_t min_digit_count) {
+  const std::string run_bytes = std::string(kDigits) + separator;
+  for (size_t offset = prompt.find(separator); offset != std::string_view::npos;
+       offset = prompt.find(separator, offset + 1)) {
+    std::string_view group = prompt.substr(0, offset);
+    group.remove_prefix(group.find_last_not_of(kDigits) + 1);
+    if (group.empty() || !digits.ends_with(group)) continue;
+    std::string_view rest = prompt.substr(offset + 1, kMaxIdentifierByteCount);
+    rest = rest.substr(0, rest.find_first_not_of(run_bytes));
+    rest = rest.substr(0, rest.find_last_of(kDigits) + 1);
+    const std::string_view before = prompt.substr(0, offset - group.size());
+    const bool is_later_group = group.size() < digits.size();
+    // The second condition excludes 90,000-120,000.
+    if (!StartsWithAsciiDigit(rest) || (is_later_group && before.ends_with(','))) continue;
+    const bool follows_letter = !before.empty() && IsLetter(before.back());
+    const bool is_upper_bound = !follows_letter && rest[0] != '0' &&
+                                rest.size() <= digits.size() + 2 &&
+                                std::pair(rest.size(), rest) > std::pair(digits.size(), digits);
+    const size_t separator_count = std::ranges::count(rest, separator);
+    const bool has_two_groups = separator_count == 0 && !before.ends_with(separator);
+    if (has_two_groups && (separator == '.' || is_upper_bound)) return false;
+    if (digits.size() + rest.size() - separator_count >= min_digit_count) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt) {
+bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,
+                        bool is_in_string) {
   if (StartsWithAsciiDigit(token) || std::ranges::count(kGroupSeparators, token) > 0) return false;
+  if (token == "-" || token == "/" || token == ".") {
+    // Section numbers such as 5.1.2 precede amounts such as 5.25 in many prompts.
+    const size_t min_digit_count = is_in_string && token != "." ? 0 : kMinIdentifierDigitCount;
+    if (IsIdentifierInPrompt(prompt, digits, token[0], min_digit_count)) return false;
+  }
   if (token == "," || token == ".")
     return IsDecimalInPrompt(prompt, digits, token[0]).value_or(token == ".");
   // After a rejected magnitude, the model writes its zeros.

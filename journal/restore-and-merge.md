@@ -31,3 +31,22 @@ and the importer has no format code. The cost is disk space for the copies. Corr
 
 Storing it on the receiving node and leaving the rest to repair is less code. But in a cluster of six, half of a survivor's records would get a fourth copy, and surplus copies are released at ten a second.
 So the node looks each record up first, and writes only what is absent or shorter.
+
+## Speed
+
+Records have a prompt of 600 characters and 128 tokens, about 4.5 kB on disk; `tools/fill_stores` multiplied 20 real ones. All processes shared three cores of a host with a load of 28 to 70 on 32, and each figure is one run.
+
+| Change | Before | After |
+|---|---|---|
+| Reading the next batch while one is written, and moving records instead of copying them; one directory of 20,000 | 8.7 and 9.5 s | 5.0 s |
+| That, and verifying three inputs at once; three directories of 200,000 | 197 s, 328 MB | 87 s, 638 MB |
+| Up to 64 repairs at once instead of 4 | 175 records/s (of 200,000) | 360 and 380/s (of 20,000) |
+| Polling the running repairs once for every quarter of their number of inputs | 360 and 380/s | 600/s (of either) |
+
+The restored founder has the only copy of each record, and ordinary repair makes the others. I expected disk syncs to limit that, but with a wider window the founder's event loop did, because every input polled every repair.
+The window grows only while repairs take under 100 ms, so slow links and large records keep 4. The founder now spends 1.5 ms of CPU on a record; a quarter of an earlier profile was allocation. Going further needs a transfer of many
+records in one message, without a lookup of each. Short chats took at most 0.11 s during the replication.
+
+## A failure
+
+Rotations stopped opening earlier records by default at the same time as restores began to rotate the first admin's key. The restored cluster then listed no records. The restore now makes an explicit handover.

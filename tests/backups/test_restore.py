@@ -145,6 +145,20 @@ def test_encrypted_archive_restores_only_whole_and_with_its_passphrase(start_clu
     wait_until(Path(new.nodes[1].data_dir, vocabulary_name).exists)
 
 
+def test_page_explains_a_disabled_key_and_lets_an_admin_confirm_it(start_cluster, page):
+    old = start_cluster(node_count=2)
+    api_key = create_key(old.nodes[0])["api_key"]
+    stop_nodes(old)
+    new = start_cluster("--restore", old.directory, name="new", node_count=2)
+    page.sign_in(new.nodes[0].url, api_key)
+    page.wait_for_text("#sign-in-notices", "restored from a backup")
+    page.sign_in(new.nodes[1].url + "/#keys", new.api_key)
+    page.wait_for_text("#keys", "Confirm")
+    page.browser.find_element("xpath", "//button[.='Confirm']").click()
+    page.browser.switch_to.alert.accept()
+    wait_until(lambda: get_key_state(new, api_key) == "valid")
+
+
 def test_directories_that_are_copied_in_turn_have_every_record(start_cluster, tmp_path):
     old = start_cluster(node_count=4)
     response_ids = set().union(*(create_records(node, 5) for node in old.nodes))

@@ -276,7 +276,7 @@ export class ClusterClient {
           await waitForDelay(addJitter(error.retryAfterMs), signal);
           continue;
         }
-        if (error.code === "invalid_api_key") {
+        if (["invalid_api_key", "key_not_confirmed"].includes(error.code)) {
           await this.#pendingChange;
           if (attempt.apiKey === this.apiKey) this.adoptReplacementKey();
           if (attempt.apiKey !== this.apiKey) continue;

@@ -162,6 +162,18 @@ def test_merge_continues_after_its_node_is_killed(start_cluster, tmp_path, monke
     wait_until(Path(new.nodes[1].data_dir, vocabulary_name).exists)
 
 
+def test_merge_updates_a_restored_key_and_keeps_it_disabled(start_cluster, tmp_path):
+    old = start_cluster(node_count=2)
+    key_id = create_key(old.nodes[0])["id"]
+    old.run_command("backup", "--output", tmp_path / "archive")
+    old.run_command("keys", "update", key_id, "--whole-document-deadline-ms", 9000)
+    stop_nodes(old)
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    new.run_command("merge", old.directory)
+    _, key = new.nodes[0].request_json("/v1/admin/keys")["data"]
+    assert (key["whole_document_deadline_ms"], key["is_disabled"]) == (9000, True)
+
+
 def test_merge_refuses_other_clusters_and_damaged_directories(start_cluster, tmp_path):
     old = start_cluster(node_count=2)
     backup = back_up_directories(old, tmp_path / "backup")

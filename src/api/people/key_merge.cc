@@ -104,8 +104,10 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
       continue;
     }
     if (key && IsApiKeyEntry(entry)) {
-      if (catalog.Find(kRegistry, entry.key()) != nullptr) continue;
-      key->is_disabled = true;
+      const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
+      if (held != nullptr && held->version() >= entry.version()) continue;
+      const std::optional<Principal> held_key = held != nullptr ? ParseKey(*held) : std::nullopt;
+      key->is_disabled = !held_key || held_key->is_disabled;
       entry.set_value(FormatPrincipalJson(*key).dump());
     }
     entries.Add(std::move(entry));

@@ -9,9 +9,9 @@ namespace {
 
 // Followed by a restore version in 20 decimal digits, which is also the value.
 constexpr const char* kRestoreKeyPrefix = "restore/";
-constexpr std::array kMergedKeyPrefixes = {kRestoreKeyPrefix, "api_key/",    "revoked_key/",
-                                           "current_key/",    "setting/",    "measured_table/",
-                                           "calibration/",    "predecessor/"};
+constexpr std::array kMergedKeyPrefixes = {kRestoreKeyPrefix, "api_key/",       "revoked_key/",
+                                           "current_key/",    "setting/",       "measured_table/",
+                                           "calibration/",    "routing_probe/", "predecessor/"};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;

@@ -287,6 +287,7 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "tokenizePrompt": {"text": "Hi"},
         "createKey": {"name": "Ada"},
         "confirmKeys": {"ids": []},
+        "updateKey": {"whole_document_deadline_ms": 0},
         "changeSettings": {"retention_days": 30},
         "recordBackup": {"record_count": 0},
     }

@@ -25,6 +25,9 @@ const std::map<std::string, std::string> kTaskNamesByKind = {{"lookup", "lookup"
                                                              {"two_hop", "reference chain"},
                                                              {"override", "amendment"},
                                                              {"list", "list"},
+                                                             {"scenario", "scenario"},
+                                                             {"drafting", "drafting"},
+                                                             {"letter", "letter"},
                                                              {"summary", "summary"}};
 
 LabelledQuestion DecodeQuestion(const JsonFields& fields) {

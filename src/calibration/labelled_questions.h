@@ -16,8 +16,8 @@ inline constexpr std::string_view kLookupKind = "lookup";
 // samples/README.md describes the fields.
 struct LabelledQuestion {
   std::string document_name;
-  // kLookupKind, "clause_present", "clause_absent", "paraphrase", "two_hop", "override", "list" or
-  // "summary".
+  // kLookupKind, "clause_present", "clause_absent", "paraphrase", "two_hop", "override", "list",
+  // "summary", "scenario", "drafting" or "letter".
   std::string kind;
   std::string text;
   // An output matches a group if it contains any one of the group's strings.

@@ -12,13 +12,18 @@
 namespace seqsplit {
 namespace {
 
-auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const auto& list_ranges) {
-  return [&selector, &tokenizer, list_ranges](const TokenSequence& prompt) -> TokenSequence {
+auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const auto& list_ranges,
+                         bool adds_note) {
+  return [&selector, &tokenizer, list_ranges,
+          adds_note](const TokenSequence& prompt) -> TokenSequence {
     const PromptMessage message{"user", LocateQuestionMessage(tokenizer, prompt)};
     const PromptAnalysis analysis =
         selector.AnalyzePrompt(tokenizer, prompt, {&message, 1}, /*cache_scope=*/"");
     const std::vector<TokenRange> ranges = list_ranges(analysis);
-    return ranges.empty() ? prompt : ApplyKeptRanges(prompt, ranges, analysis.GetGapTokens());
+    return ranges.empty()
+               ? prompt
+               : ApplyKeptRanges(prompt, ranges, analysis.GetGapTokens(),
+                                 adds_note ? analysis.GetExcerptNote() : TokenInsertion());
   };
 }
 
@@ -53,14 +58,15 @@ ReadingMethod BuildSelectionMethod(Selector& selector, const Tokenizer& tokenize
                                    const SelectionStep& step,
                                    const CompressionSettings& compression, int max_slice_count) {
   const auto list_ranges = [step](const PromptAnalysis& analysis) {
-    return analysis.SelectRanges(CountKeptTokens(step, analysis.GetFirstTurnTokenCount()));
+    return analysis.SelectRanges(analysis.ComputeTokenBudget(step));
   };
-  return {BuildPromptRewriter(selector, tokenizer, list_ranges), compression, max_slice_count};
+  return {BuildPromptRewriter(selector, tokenizer, list_ranges, /*adds_note=*/true), compression,
+          max_slice_count};
 }
 
 ReadingMethod BuildRepetitionMethod(Selector& selector, const Tokenizer& tokenizer) {
-  return {
-      BuildPromptRewriter(selector, tokenizer, std::mem_fn(&PromptAnalysis::RepeatBestPassages))};
+  return {BuildPromptRewriter(selector, tokenizer, std::mem_fn(&PromptAnalysis::RepeatBestPassages),
+                              /*adds_note=*/false)};
 }
 
 void SetSelectionScores(std::span<const DocumentScores> whole,

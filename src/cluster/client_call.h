@@ -27,6 +27,7 @@ struct PromptVariant {
   std::vector<TokenRange> kept_ranges;  // Empty for the prompt as it is.
   std::vector<TokenId> gap_tokens;
   std::string selection_step;  // Of the calibration table. Empty if nothing is dropped.
+  TokenInsertion excerpt_note;
 };
 
 // Generates a response. Events: any number of PrefillAdvanced if reports_progress is set,

@@ -94,8 +94,11 @@ std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int sli
   return std::min(*shorter_accuracy, *longer_accuracy);
 }
 
-int CountKeptTokens(const SelectionStep& step, int prompt_token_count) {
-  return std::lround(step.share * std::max(prompt_token_count, step.prompt_token_count));
+int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int document_count) {
+  constexpr int64_t kMaxDocumentTokenCount = 12'000;
+  const auto capped_token_count =
+      std::min<int64_t>(prompt_token_count, document_count * kMaxDocumentTokenCount);
+  return std::lround(step.share * std::max<int64_t>(capped_token_count, step.prompt_token_count));
 }
 
 double ComputeKeptScore(const TaskScore& task) {

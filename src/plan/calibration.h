@@ -109,9 +109,10 @@ bool IsLossless(const CompressionSettings& compression);
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
 
-// Returns step.share * max(prompt_token_count, step.prompt_token_count), so that a short prompt
-// keeps as many tokens as were scored. The result can exceed `prompt_token_count`.
-int CountKeptTokens(const SelectionStep& step, int prompt_token_count);
+// Returns step.share of `prompt_token_count`. A short prompt keeps as many tokens as were scored,
+// so the result can exceed `prompt_token_count`. A long one keeps no more than if each document had
+// 12,000 tokens (journal/passages-of-long-documents.md).
+int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int document_count = 1);
 
 // Returns task.score / task.whole_document_score, capped at 1 so that a gain hides no loss.
 double ComputeKeptScore(const TaskScore& task);

@@ -78,7 +78,9 @@ TEST(CalibrationTest, MeasurementNeedsEnoughSamplesAndMustKeepTheLookups) {
 TEST(CalibrationTest, SelectionKeepsAtLeastTheScoredTokensAndAGainHidesNoLoss) {
   const SelectionStep step = MakeTable().selection_steps[0];
   EXPECT_EQ(CountKeptTokens(step, 4000), 1440);
-  EXPECT_EQ(CountKeptTokens(step, 30000), 3600);
+  EXPECT_EQ(CountKeptTokens(step, 100000), 1440);
+  EXPECT_EQ(CountKeptTokens(step, 30000, /*document_count=*/2), 2880);
+  EXPECT_EQ(CountKeptTokens(step, 30000, /*document_count=*/3), 3600);
   EXPECT_DOUBLE_EQ(ComputeKeptScore(step.tasks[0]), 0.9);
   EXPECT_EQ(ComputeKeptScore({.whole_document_score = 0.1, .score = 0.7}), 1);
 }

@@ -13,8 +13,10 @@ bool FollowsGap(std::span<const TokenRange> ranges, size_t index) {
 
 std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
                                      std::span<const TokenRange> ranges,
-                                     std::span<const TokenId> gap_tokens) {
+                                     std::span<const TokenId> gap_tokens,
+                                     const TokenInsertion& note) {
   std::vector<TokenId> tokens;
+  bool has_note = false;
   for (size_t index = 0; index < ranges.size(); ++index) {
     const TokenRange range = ranges[index];
     if (FollowsGap(ranges, index)) {
@@ -22,6 +24,11 @@ std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
     }
     tokens.insert(tokens.end(), whole_tokens.begin() + range.begin,
                   whole_tokens.begin() + range.end);
+    if (!has_note && range.begin <= note.position && note.position < range.end) {
+      tokens.insert(tokens.end() - (range.end - note.position), note.tokens.begin(),
+                    note.tokens.end());
+      has_note = true;
+    }
   }
   return tokens;
 }

@@ -12,13 +12,14 @@
 
 namespace seqsplit {
 
-// Returns the tokens of `ranges` in order, with `gap_tokens` between two that are not adjacent.
-// The ranges must pass ValidateKeptRanges.
+// Returns the tokens of `ranges` in order, with `gap_tokens` between two that are not adjacent, and
+// with `note` if a range has its position. The ranges must pass ValidateKeptRanges.
 std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
                                      std::span<const TokenRange> ranges,
-                                     std::span<const TokenId> gap_tokens);
+                                     std::span<const TokenId> gap_tokens,
+                                     const TokenInsertion& note = {});
 
-// Returns the size of the result of ApplyKeptRanges.
+// Returns the size of the result of ApplyKeptRanges without a note.
 int64_t CountRangeTokens(std::span<const TokenRange> ranges, int gap_token_count);
 
 // Fails with kInvalidArgument if a range is empty or outside the prompt, or if the ranges total

@@ -143,6 +143,11 @@ std::string ComputePlanId(const Plan& plan) {
     }
     fields.insert(fields.end(), plan.gap_tokens.begin(), plan.gap_tokens.end());
   }
+  // Likewise for release 0.2.4.
+  if (const auto& [position, tokens] = plan.excerpt_note; !tokens.empty()) {
+    fields.insert(fields.end(), {position, static_cast<int32_t>(tokens.size())});
+    fields.insert(fields.end(), tokens.begin(), tokens.end());
+  }
   const std::string digest =
       Sha256().Update(ViewAsBytes(std::span(fields))).Update(plan.model_hash).Finish();
   return EncodeHex(digest.substr(0, kPlanIdByteCount));

@@ -75,6 +75,14 @@ bool HasClusters(std::span<const HeadCompression> heads);
 // mean or halo then spans two slices.
 bool AllowsPartialBlocks(const CompressionSettings& compression);
 
+// Tokens that the model reads before the first occurrence of `position` of the whole prompt.
+struct TokenInsertion {
+  int position = 0;
+  std::vector<TokenId> tokens;
+
+  bool operator==(const TokenInsertion&) const = default;
+};
+
 // Everything that determines the numbers, apart from the tokens.
 struct Plan {
   std::string model_hash;  // Hexadecimal.
@@ -83,9 +91,10 @@ struct Plan {
   // other one is at least as long as the prefix and as the halo.
   std::vector<TokenRange> slices;
   CompressionSettings compression;
-  // If not empty, the slices cover ApplyKeptRanges(whole prompt, kept_ranges, gap_tokens).
+  // If not empty, the slices cover the result of ApplyKeptRanges with these three.
   std::vector<TokenRange> kept_ranges;
   std::vector<TokenId> gap_tokens;
+  TokenInsertion excerpt_note;
 
   bool operator==(const Plan&) const = default;
 };

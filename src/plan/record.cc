@@ -32,6 +32,11 @@ Status CheckNoUnknownFields(const google::protobuf::Message& message) {
   return {};
 }
 
+void SetExcerptNote(const TokenInsertion& note, wire::Plan& plan) {
+  plan.set_excerpt_note_position(note.position);
+  plan.mutable_excerpt_note_tokens()->Assign(note.tokens.begin(), note.tokens.end());
+}
+
 }  // namespace
 
 wire::TokenRange EncodeRange(TokenRange range) {
@@ -62,6 +67,7 @@ wire::Plan EncodePlan(const Plan& plan) {
   compression.set_window_bit_count(plan.compression.window_bit_count);
   for (const TokenRange range : plan.kept_ranges) *encoded.add_kept_ranges() = EncodeRange(range);
   encoded.mutable_gap_tokens()->Assign(plan.gap_tokens.begin(), plan.gap_tokens.end());
+  SetExcerptNote(plan.excerpt_note, encoded);
   return encoded;
 }
 
@@ -91,6 +97,9 @@ Plan DecodePlan(const wire::Plan& encoded) {
     plan.kept_ranges.push_back(DecodeRange(range));
   }
   plan.gap_tokens.assign(encoded.gap_tokens().begin(), encoded.gap_tokens().end());
+  plan.excerpt_note = {
+      encoded.excerpt_note_position(),
+      {encoded.excerpt_note_tokens().begin(), encoded.excerpt_note_tokens().end()}};
   return plan;
 }
 
@@ -106,21 +115,23 @@ std::span<const TokenId> GetWholePromptTokens(const wire::ResponseHeader& header
 }
 
 void SetKeptRanges(wire::ResponseHeader& header, std::span<const TokenRange> ranges,
-                   std::span<const TokenId> gap_tokens) {
+                   std::span<const TokenId> gap_tokens, const TokenInsertion& note) {
   if (!header.whole_prompt_tokens().empty()) {
     header.mutable_prompt_tokens()->Swap(header.mutable_whole_prompt_tokens());
     header.clear_whole_prompt_tokens();
     header.mutable_plan()->clear_kept_ranges();
     header.mutable_plan()->clear_gap_tokens();
+    SetExcerptNote({}, *header.mutable_plan());
   }
   if (ranges.empty()) return;
   const std::vector<TokenId> tokens =
-      ApplyKeptRanges(GetWholePromptTokens(header), ranges, gap_tokens);
+      ApplyKeptRanges(GetWholePromptTokens(header), ranges, gap_tokens, note);
   header.mutable_prompt_tokens()->Swap(header.mutable_whole_prompt_tokens());
   header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
   wire::Plan& plan = *header.mutable_plan();
   for (const TokenRange range : ranges) *plan.add_kept_ranges() = EncodeRange(range);
   plan.mutable_gap_tokens()->Assign(gap_tokens.begin(), gap_tokens.end());
+  SetExcerptNote(note, plan);
 }
 
 double ComputeReadShare(const wire::ResponseHeader& header) {

@@ -33,7 +33,7 @@ std::span<const TokenId> GetWholePromptTokens(const wire::ResponseHeader& header
 // Makes `header` read `ranges` of its whole prompt, or all of it if there are none. The plan's
 // slices are left to the caller.
 void SetKeptRanges(wire::ResponseHeader& header, std::span<const TokenRange> ranges,
-                   std::span<const TokenId> gap_tokens);
+                   std::span<const TokenId> gap_tokens, const TokenInsertion& note = {});
 
 // Returns the share of the whole prompt's positions that the model reads.
 double ComputeReadShare(const wire::ResponseHeader& header);

@@ -54,6 +54,9 @@ json FormatPlan(const wire::ResponseHeader& header) {
   object[ComputeReadShare(header) < 1 ? kKeptRangesKey : kRepeatingRangesKey] =
       FormatRanges(plan.kept_ranges);
   object["gap_tokens"] = plan.gap_tokens;
+  if (const auto& [position, tokens] = plan.excerpt_note; !tokens.empty()) {
+    object["excerpt_note"] = {{"position", position}, {"tokens", tokens}};
+  }
   return object;
 }
 
@@ -66,6 +69,10 @@ Plan ParsePlan(const JsonFields& fields) {
     if (!fields.Contains(key)) continue;
     plan.kept_ranges = ParseRanges(fields, key);
     plan.gap_tokens = fields.Get<std::vector<TokenId>>("gap_tokens");
+  }
+  if (fields.Contains("excerpt_note")) {
+    const JsonFields note = fields.GetObject("excerpt_note");
+    plan.excerpt_note = {note.Get<int>("position"), note.Get<std::vector<TokenId>>("tokens")};
   }
   return plan;
 }
@@ -260,11 +267,12 @@ Result<Record> ParseRecordJson(const json& json) {
   }
   const std::vector<TokenRange> kept_ranges = std::exchange(plan.kept_ranges, {});
   const std::vector<TokenId> gap_tokens = std::exchange(plan.gap_tokens, {});
+  const TokenInsertion excerpt_note = std::exchange(plan.excerpt_note, {});
   *header.mutable_plan() = EncodePlan(plan);
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
   SEQSPLIT_RETURN_IF_ERROR(
       ValidateKeptRanges(kept_ranges, header.prompt_tokens_size(), std::ssize(gap_tokens)));
-  SetKeptRanges(header, kept_ranges, gap_tokens);
+  SetKeptRanges(header, kept_ranges, gap_tokens, excerpt_note);
   RejectUnknownFields(fields, "plan", fields.GetJson("plan"), FormatPlan(header));
   header.set_selection_score(fields.Get("selection_score", 0.0));
   *header.mutable_sampling() = ParseSampling(fields.GetObject("sampling"));

@@ -103,6 +103,18 @@ TEST(RecordJsonTest, HoldsTheWholePromptAndRebuildsTheSelectedOne) {
   EXPECT_THAT(ParseRecordJson(record).error().message, HasSubstr("[68, 71)"));
 }
 
+TEST(RecordJsonTest, ExcerptNoteIsReadOnceAndIsPartOfThePlanId) {
+  Record expected = BuildRecord();
+  SetKeptRanges(expected.header, std::vector<TokenRange>{{0, 2}, {1, 3}}, std::vector{1},
+                {1, {2, 3}});
+  EXPECT_THAT(expected.header.prompt_tokens(), testing::ElementsAre(0, 2, 3, 7, 1, 7, 14));
+  json record = FormatRecordJson(expected.header, {});
+  EXPECT_EQ(ParseRecordJson(record).value().header.SerializeAsString(),
+            expected.header.SerializeAsString());
+  record["plan"]["excerpt_note"]["position"] = 2;
+  EXPECT_THAT(ParseRecordJson(record).error().message, HasSubstr("plan_id"));
+}
+
 TEST(RecordJsonTest, HasNoKeptRangesIfPassagesAreOnlyRepeated) {
   Record expected = BuildRecord();
   SetKeptRanges(expected.header, std::vector<TokenRange>{{0, 68}, {5, 9}, {68, 70}}, {});

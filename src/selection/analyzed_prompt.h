@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "selection/prompt_analysis.h"
+#include "selection/request_kind.h"
+#include "selection/request_ranking.h"
 
 namespace seqsplit {
 
@@ -14,20 +16,26 @@ struct PromptSentence {
   SourcePassage passage;
   bool is_always_kept = false;
   TokenRange document_heading;  // The first line of its document, which has the name or the title.
+  // The last numbered heading of its document up to here, and the index of the sentence with it.
+  TokenRange section_heading;
+  size_t section_start_index = 0;
 };
 
 // The result for one turn that asks about clauses.
 struct TurnSearch {
-  // One value for each sentence of this turn and the earlier ones.
-  std::vector<double> relevances;
+  RequestRanking ranking;    // Of the sentences of this turn and the earlier ones.
   int passage_position = 0;  // See UserTurn.
   int end_position = 0;
+  RequestKind kind = RequestKind::kQuestion;
+
+  size_t GetSentenceCount() const { return ranking.relevances.size(); }
 };
 
 struct AnalyzedPrompt {
   Selectability selectability = Selectability::kNoDocument;
   int token_count = 0;
   std::vector<TokenId> gap_tokens;
+  std::vector<TokenId> note_tokens;
   // These two are empty if no turn was searched. If the prompt is kSelectable, its last turn was.
   std::vector<PromptSentence> sentences;
   std::vector<TurnSearch> searches;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/token_id.h"
+#include "plan/calibration.h"
 #include "plan/plan.h"
 
 namespace seqsplit {
@@ -47,6 +48,15 @@ class PromptAnalysis {
   Selectability GetSelectability() const;
   const std::vector<TokenId>& GetGapTokens() const;
 
+  // Returns the text that tells the model that it reads excerpts, for a result of SelectRanges.
+  TokenInsertion GetExcerptNote() const;
+
+  // Returns false if `step` has a score for the last request's kind, and that is below the floor.
+  bool IsKindAboveFloor(const SelectionStep& step, double selection_floor) const;
+
+  // Returns the `token_budget` of SelectRanges under `step`. Follow-ups do not change it.
+  int ComputeTokenBudget(const SelectionStep& step) const;
+
   // Returns the length of the whole prompt as it was when its first question about a document was
   // the last. Follow-ups do not change it, so a budget that is a share of it stays the same.
   int GetFirstTurnTokenCount() const;
@@ -58,13 +68,14 @@ class PromptAnalysis {
   // opening. With one question, the resulting prompt has at most `token_budget` tokens, gap markers
   // included. Each follow-up extends the result of the turn before it by the new messages and by at
   // most token_budget / 2 tokens of passages, which precede its question. A follow-up that brings a
-  // new document gets `token_budget` for passages instead.
+  // new document gets `token_budget` for passages instead. A scenario gets twice these counts.
   //
   // Turns before `first_turn` keep their messages and get no passages. That turn gets the whole
   // budget.
   //
-  // Returns no range if the prompt is not kSelectable, if nothing would be dropped, or if the text
-  // that is always kept takes over half of `token_budget`.
+  // Returns no range if the prompt is not kSelectable, if nothing would be dropped, if the text
+  // that is always kept takes over half of `token_budget`, or if a section that the last request
+  // names does not fit.
   std::vector<TokenRange> SelectRanges(int token_budget, int first_turn = 0) const;
 
   // Returns ranges that cover the whole prompt, and repeat the best passages, about 6% of the

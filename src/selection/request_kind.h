@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace seqsplit {
 
@@ -11,5 +12,11 @@ enum class RequestKind : uint8_t {
   kDrafting,
   kLetter,
 };
+
+// Returns the TaskScore::task of `kind`. It is empty for kQuestion, which has several tasks.
+constexpr std::string_view GetScoredTaskName(RequestKind kind) {
+  constexpr std::string_view kNames[] = {"", "scenario", "drafting", "letter"};
+  return kNames[static_cast<size_t>(kind)];
+}
 
 }  // namespace seqsplit

@@ -106,6 +106,19 @@ std::vector<SectionReference> ListSectionReferences(std::string_view text) {
   return references;
 }
 
+std::set<std::string> ListNamedLabels(std::string_view request) {
+  static const TextPattern kInformalReference(
+      std::string(R"((?|()(?<![\w$.,])(\d{1,2}(?:\.\d{1,2})++)(?![\w%]))"
+                  R"(|()\b(?i:sec|art|cl|para)\.? ?(\d{1,2}(?:\.\d{1,2})*+)\b|\b()") +
+      kAttachmentWord + R"() ([a-z])\b))");
+  std::set<std::string> labels;
+  for (const auto& reference : ListSectionReferences(request)) labels.insert(reference.label);
+  for (const TextPattern::Match& match : kInformalReference.FindAllMatches(request)) {
+    labels.insert(FormatLabel(match[1], boost::algorithm::to_upper_copy(std::string(match[2]))));
+  }
+  return labels;
+}
+
 std::vector<SectionReference> ListLineNumbers(std::string_view text) {
   static const TextPattern kLineNumber(
       R"((?m)^[ \t\f|(]*(\d+(?:\.\d+)++|\d+(?=[.)]|[ \t|]+[A-Z])|(?:[IVX]+|[A-Z])(?=[.)])))");

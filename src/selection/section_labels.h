@@ -27,6 +27,9 @@ struct SectionReference {
 // Unlike ListCitedLabels, returns numbers of any length, and each number of "Sections 4 and 5".
 std::vector<SectionReference> ListSectionReferences(std::string_view text);
 
+// Returns the labels that a user's request names, as in "explain exhibit b" or "what does 7.2 say".
+std::set<std::string> ListNamedLabels(std::string_view request);
+
 // Returns the numbers that `text` starts with, as in "4.2(a), 7 and 9.1".
 std::vector<SectionReference> ListBareSectionNumbers(std::string_view text);
 

@@ -1,12 +1,16 @@
 #include "selection/selector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <mutex>
 #include <utility>
 
 #include "selection/analyzed_prompt.h"
 #include "selection/embedding_cache.h"
+#include "selection/expansion_cache.h"
 #include "selection/prompt_layout.h"
 #include "selection/sentence_ranker.h"
 #include "selection/text_pattern.h"
@@ -17,6 +21,10 @@ namespace seqsplit {
 namespace {
 
 constexpr std::string_view kGapMarker = " [...]\n";
+// journal/telling-the-model-of-excerpts.md compares other wordings.
+constexpr std::string_view kExcerptNote =
+    "\n\n(These are only excerpts. If something is not in them, say \"not in these excerpts\", "
+    "never that the document lacks it.)";
 // The sentences that start in this many bytes usually give the title, the date and the parties.
 constexpr int kOpeningByteCount = 350;
 // These bound the time and the memory of one call.
@@ -24,6 +32,7 @@ constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
 constexpr size_t kMaxTurnCount = 64;
 // A longer prompt is embedded only once it is known to need that, which then adds a small share.
 constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
+constexpr size_t kMaxExpandedTurnCount = 4;  // Earlier turns use only cached expansions.
 
 // The sentences of a prompt's documents. The first three members have one element for each.
 struct DocumentSentences {
@@ -42,19 +51,34 @@ struct DocumentSentences {
         prompt.FindPosition(first_line ? (*first_line)[0].end() : text.begin())};
 
     int page = 1;
+    int opening_offset = 0;
+    TokenRange section_heading;
+    size_t section_start_index = sentences.size();
     for (Sentence& sentence : SplitIntoSentences(text)) {
       const char* begin = sentence.source.begin();
       page += static_cast<int>(std::count(std::exchange(counted_end, begin), begin, '\f'));
       TokenRange range = document.range;
       if (sentence.text_offset > 0)
         prompt_sentences.back().passage.range.end = range.begin = prompt.FindPosition(begin);
+      if (!sentence.heading_labels.empty()) {
+        section_start_index = sentences.size();
+        section_heading = sentence.heading.empty()
+                              ? TokenRange()
+                              : TokenRange{prompt.FindPosition(sentence.heading.begin()),
+                                           prompt.FindPosition(&sentence.heading.back()) + 1};
+      }
+      // The document's own opening follows the user's text.
+      if (std::cmp_less(begin - text.begin(), document.kept_front_byte_count))
+        opening_offset = sentence.text_offset;
       const bool may_be_request =
-          std::cmp_less(begin - text.begin(), document.kept_front_byte_count) ||
           std::cmp_less(text.end() - sentence.source.end(), document.kept_back_byte_count);
       prompt_sentences.push_back(
           {.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
-           .is_always_kept = sentence.text_offset < kOpeningByteCount || may_be_request,
-           .document_heading = heading});
+           .is_always_kept =
+               sentence.text_offset < opening_offset + kOpeningByteCount || may_be_request,
+           .document_heading = heading,
+           .section_heading = section_heading,
+           .section_start_index = section_start_index});
 
       texts.push_back(sentence.text);
       sentences.push_back(std::move(sentence));
@@ -117,6 +141,28 @@ struct Selector::State {
                                });
   }
 
+  // Returns the headings of each turn for which `is_searched` is true.
+  std::vector<ClauseHeadings> ExpandRequests(std::span<const TurnQuestion> questions,
+                                             const std::string& cache_scope,
+                                             const auto& is_searched) {
+    std::vector<ClauseHeadings> headings(questions.size());
+    const std::shared_ptr<RequestExpander> current_expander = expander.load();
+    for (size_t index = 0; current_expander && index < questions.size(); ++index) {
+      if (!is_searched(questions[index])) continue;
+      const std::string& request = GetMainQuery(questions[index].queries).text;
+      std::function<ClauseHeadings()> expand_request;
+      if (index + kMaxExpandedTurnCount >= questions.size()) {
+        expand_request = [&] {
+          const auto expansion = current_expander->ExpandRequest(request);
+          if (!expansion) spdlog::warn("a request was not expanded: {}", expansion.error().message);
+          return expansion.value_or(ClauseHeadings());
+        };
+      }
+      headings[index] = expansions.GetHeadings(cache_scope, request, expand_request);
+    }
+    return headings;
+  }
+
   // Fills the sentences and searches of `result`.
   Selectability SearchTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
                             const std::string& cache_scope, const RoutingOptions& routing,
@@ -126,6 +172,8 @@ struct Selector::State {
   std::unique_ptr<ThreadPool> pool;
   std::shared_ptr<const SentenceEncoder> encoder;
   EmbeddingCache cache;
+  std::atomic<std::shared_ptr<RequestExpander>> expander;
+  ExpansionCache expansions;
   std::vector<ModelFile> files;
   bool selects_for_every_request = false;
   EmbeddingDistributor distribute_job;
@@ -145,22 +193,25 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
   const Selectability selectability = DecideSelectability(turns.back(), questions.back(), routing);
   if (std::ranges::none_of(questions, is_searched)) return selectability;
 
+  auto pending_headings =
+      std::async([&] { return ExpandRequests(questions, cache_scope, is_searched); });
   const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, *documents);
+  const std::vector<ClauseHeadings> headings = pending_headings.get();
   std::vector<TurnSearch> searches;
   // A turn's search sees no later document, so that later turns do not change its result.
   std::unique_ptr<SentenceRanker> ranker;
   for (size_t index = 0; index < turns.size(); ++index) {
     const size_t count = documents->turn_end_indices[index];
     if (count == 0 || !is_searched(questions[index])) continue;
-    if (searches.empty() || searches.back().relevances.size() != count) {
-      ranker = std::make_unique<SentenceRanker>(std::span(documents->sentences).first(count),
-                                                std::span(embeddings).first(count));
+    const auto sentences = std::span(documents->sentences).first(count);
+    if (searches.empty() || searches.back().GetSentenceCount() != count) {
+      ranker = std::make_unique<SentenceRanker>(sentences, std::span(embeddings).first(count));
     }
-    if (!ranker->IsFamiliarQuery(questions[index].queries.back())) {
-      return Selectability::kUnfamiliarText;
-    }
-    searches.push_back({ranker->ComputeRelevances(questions[index].queries),
-                        turns[index].passage_position, turns[index].end_position});
+    auto ranking =
+        RankSentences(*encoder, *ranker, sentences, questions[index].queries, headings[index]);
+    if (!ranking) return Selectability::kUnfamiliarText;
+    searches.push_back({*std::move(ranking), turns[index].passage_position,
+                        turns[index].end_position, questions[index].kind});
   }
 
   result.sentences = std::move(documents->prompt_sentences);
@@ -192,6 +243,10 @@ std::shared_ptr<Selector> Selector::ShareEncoder(const SelectorOptions& options)
   return std::shared_ptr<Selector>(new Selector(std::move(state)));
 }
 
+void Selector::SetExpander(std::shared_ptr<RequestExpander> expander) {
+  state_->expander = std::move(expander);
+}
+
 PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
                                        std::span<const PromptMessage> messages,
                                        const std::string& cache_scope, RoutingOptions routing) {
@@ -205,7 +260,8 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
   }
   const DecodedPrompt decoded(tokenizer, prompt);
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
-                        .gap_tokens = tokenizer.EncodeText(kGapMarker).value()};
+                        .gap_tokens = tokenizer.EncodeText(kGapMarker).value(),
+                        .note_tokens = tokenizer.EncodeText(kExcerptNote).value()};
   result.selectability =
       state_->SearchTurns(decoded, ListUserTurns(decoded, messages, routing.classify_lines),
                           cache_scope, routing, result);
@@ -226,10 +282,15 @@ void Selector::ContributeEmbeddings(std::span<const std::string> texts,
   if (lock) EmbedAndSerializePassages(*state_->pool, *state_->encoder, texts, consume_embedding);
 }
 
-void Selector::EraseScope(const std::string& cache_scope) { state_->cache.EraseScope(cache_scope); }
+void Selector::EraseScope(const std::string& cache_scope) {
+  state_->cache.EraseScope(cache_scope);
+  state_->expansions.EraseScope(cache_scope);
+}
 
 void Selector::EraseIdleEmbeddings(std::chrono::steady_clock::duration max_idle_time) {
-  state_->cache.EraseEntriesUnusedSince(EmbeddingCache::Clock::now() - max_idle_time);
+  const auto time = EmbeddingCache::Clock::now() - max_idle_time;
+  state_->cache.EraseEntriesUnusedSince(time);
+  state_->expansions.EraseEntriesUnusedSince(time);
 }
 
 size_t Selector::GetCachedByteCount() const { return state_->cache.GetByteCount(); }

@@ -16,6 +16,8 @@
 
 namespace seqsplit {
 
+class RequestExpander;
+
 struct SelectorOptions {
   // A Hugging Face name, a directory in that layout, or kRandomEncoderName.
   std::string encoder_name = std::string(kDefaultEncoderName);
@@ -43,6 +45,10 @@ class Selector {
   // Returns a selector with this one's weights, and with the threads, the cache and the behaviour
   // of `options`.
   std::shared_ptr<Selector> ShareEncoder(const SelectorOptions& options) const;
+
+  // Later calls also search for the headings that `expander` writes, unless it is null. The turns
+  // before a prompt's last four get them only from the cache.
+  void SetExpander(std::shared_ptr<RequestExpander> expander);
 
   // `prompt` is a whole prompt from `tokenizer`, with no ranges applied; see ListUserTurns for
   // `messages`. Calls share cached embeddings only if their `cache_scope` is equal.

@@ -131,6 +131,17 @@ void SentenceLinks::AppendNeighborLinks(int source_index, std::vector<Link>& lin
   }
 }
 
+std::vector<int> SentenceLinks::ListSectionSentences(const std::string& label) const {
+  std::set<int> indices;
+  for (const auto& [section_label, section] : sections_) {
+    if (section_label != label && !section_label.starts_with(label + '.')) continue;
+    for (const SentenceRange range : section.ranges) {
+      for (int index = range.begin; index < range.end; ++index) indices.insert(index);
+    }
+  }
+  return {indices.begin(), indices.end()};
+}
+
 std::vector<Link> SentenceLinks::ListLinks(int source_index) const {
   std::vector<Link> links;
   AppendCitationLinks(source_index, links);

@@ -39,6 +39,9 @@ class SentenceLinks {
 
   std::vector<Link> ListLinks(int source_index) const;
 
+  // Returns the indices of the sentences of each section with `label`, and of its subsections.
+  std::vector<int> ListSectionSentences(const std::string& label) const;
+
  private:
   struct SentenceRange {
     int begin = 0;

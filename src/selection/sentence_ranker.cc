@@ -111,11 +111,6 @@ double SumScores(const SentenceScores& scores) {
   return std::accumulate(scores.begin(), scores.end(), 0.0);
 }
 
-void AddScores(double weight, const SentenceScores& scores, SentenceScores& sums) {
-  sums.resize(scores.size());
-  for (size_t index = 0; index < scores.size(); ++index) sums[index] += weight * scores[index];
-}
-
 void AddFeature(FeatureWeights weights, const SentenceScores& values, auto& logits) {
   AddScores(weights.direct, values, logits.direct);
   AddScores(weights.linked, values, logits.linked);
@@ -163,12 +158,16 @@ SentenceScores ComputeStandardCosines(std::span<const float> direction,
 
 }  // namespace
 
+void AddScores(double weight, const SentenceScores& scores, SentenceScores& sums) {
+  sums.resize(scores.size());
+  for (size_t index = 0; index < scores.size(); ++index) sums[index] += weight * scores[index];
+}
+
 SentenceRanker::SentenceRanker(std::span<const Sentence> sentences, PassageEmbeddingSpan embeddings)
     : embeddings_(embeddings), words_(sentences), links_(sentences, words_) {
   static const TextPattern kOverride(
       "(?i)notwithstanding|amended|replaced|deleted|in lieu|supersede");
   constexpr double kPreambleByteCount = 1000;
-  constexpr double kTypicalSentenceByteCount = 180;
   std::vector<float> centroid(embeddings.front()->direction.size());
   for (size_t index = 0; index < sentences.size(); ++index) {
     std::ranges::transform(centroid, embeddings[index]->direction, centroid.begin(), std::plus());
@@ -187,6 +186,13 @@ SentenceRanker::SentenceRanker(std::span<const Sentence> sentences, PassageEmbed
             [](const Sentence& sentence) { return kOverride.OccursIn(sentence.text); });
   add_prior(kLogLength, [](const Sentence& sentence) {
     return ComputeLog(static_cast<double>(sentence.text.size()) / kTypicalSentenceByteCount);
+  });
+}
+
+bool SentenceRanker::IsEnglishQuery(const SentenceEncoder& encoder, std::string_view query) const {
+  const size_t special_token_count = encoder.TokenizeText("").size();
+  return words_.IsEnglishQuery(query, [&](std::string_view word) {
+    return encoder.TokenizeText(word).size() - special_token_count;
   });
 }
 

@@ -16,6 +16,9 @@ struct Query {
   std::vector<QueryEmbedding> embeddings;
 };
 
+// Adds weight * scores to `sums`, which is resized to match.
+void AddScores(double weight, const SentenceScores& scores, SentenceScores& sums);
+
 // Estimates how likely each sentence is to be evidence for a question: first from its own match
 // with the question, and then from its links with the best matches. journal/passage-ranking.md says
 // how the weights were fitted. Immutable and thread-safe.
@@ -29,7 +32,10 @@ class SentenceRanker {
   // Returns the weighted geometric mean over `queries`, scaled to a sum of 1.
   SentenceScores ComputeRelevances(std::span<const Query> queries) const;
 
-  bool IsFamiliarQuery(const Query& query) const { return words_.IsFamiliarQuery(query.text); }
+  bool IsEnglishQuery(const SentenceEncoder& encoder, std::string_view query) const;
+  std::vector<int> ListSectionSentences(const std::string& label) const {
+    return links_.ListSectionSentences(label);
+  }
   bool HasLocalSubject(std::string_view subject) const { return words_.HasLocalSubject(subject); }
 
  private:

@@ -155,6 +155,20 @@ size_t FindSplitIndex(std::span<const Word> words) {
   return std::ranges::max_element(words, {}, score_boundary) - words.begin();
 }
 
+// `words` start with a heading.
+std::string_view FindHeadingText(std::span<const Word> words) {
+  constexpr size_t kMaxTitleWordCount = 6;
+  // A word such as "Article" can precede the number.
+  const size_t number_index = words.size() > 1 && IsUpperCase(words.front().text[0]) ? 1 : 0;
+  size_t last_index = number_index;
+  while (last_index + 1 < words.size() && words[last_index + 1].boundary < Boundary::kListItem)
+    ++last_index;
+  const bool ends_in_deletion =
+      last_index + 1 < words.size() && words[last_index + 1].continues_deletion;
+  if (last_index > number_index + kMaxTitleWordCount || ends_in_deletion) last_index = number_index;
+  return {words.front().source.begin(), words[last_index].source.end()};
+}
+
 void AppendSentences(std::span<const Word> words, std::vector<Sentence>& sentences) {
   if (const size_t split_index =
           MeasureWords(words) > kMaxSentenceByteCount ? FindSplitIndex(words) : 0;
@@ -172,7 +186,9 @@ void AppendSentences(std::span<const Word> words, std::vector<Sentence>& sentenc
   for (const Word& word : words) {
     if (sentence.text.size() + word.text.size() > kMaxSentenceByteCount) break;
     sentence.text.append(word.text) += ' ';
-    if (word.heading_label) sentence.heading_labels.push_back(*word.heading_label);
+    if (!word.heading_label) continue;
+    sentence.heading_labels.push_back(*word.heading_label);
+    if (!word.continues_deletion) sentence.heading = FindHeadingText({&word, &words.back() + 1});
   }
   sentence.text.pop_back();
   sentences.push_back(std::move(sentence));

@@ -9,6 +9,8 @@ namespace seqsplit {
 // What precedes a word, weakest first.
 enum class Boundary { kSpace, kComma, kListItem, kClause, kSentence, kParagraph, kHeading };
 
+inline constexpr double kTypicalSentenceByteCount = 180;
+
 // The unit of selection: a sentence, short sentences joined, or a part of a long one.
 struct Sentence {
   std::string_view source;  // From its first word to its last.
@@ -17,6 +19,8 @@ struct Sentence {
   int text_offset = 0;  // In the texts of its document's sentences, joined by spaces.
   Boundary boundary = Boundary::kSentence;
   std::vector<std::string> heading_labels;  // See section_labels.h.
+  // The part of `source` with its last heading's number, and its title if that is short.
+  std::string_view heading;
 };
 
 // Every byte of `document` that is not white space is in exactly one sentence. A sentence has at

@@ -73,6 +73,7 @@ WordIndex::WordIndex(std::span<const Sentence> sentences) : sentences_(sentences
   for (int index = 0; index < std::ssize(sentences); ++index) {
     IndexedSentence& sentence = sentences_[index];
     sentence.words = ListWords(sentences[index].text);
+    words_.insert(sentence.words.begin(), sentence.words.end());
     sentence.stems = ListStems(sentence.words);
     mean_stem_count += static_cast<double>(sentence.stems.size()) / sentence_count;
     for (const std::string& stem : sentence.stems) {
@@ -171,12 +172,27 @@ bool WordIndex::HasLocalSubject(std::string_view subject) const {
   });
 }
 
-bool WordIndex::IsFamiliarQuery(std::string_view query) const {
-  const std::vector<std::string> stems = ListStems(ListWords(query));
-  const auto known_stem_count = std::ranges::count_if(
-      stems, [&](const std::string& stem) { return postings_.contains(stem); });
-  return CountEnglishFunctionWords(query) > 0 ||
-         (known_stem_count > 0 && 2 * known_stem_count >= std::ssize(stems));
+bool WordIndex::IsEnglishQuery(std::string_view query,
+                               const std::function<size_t(std::string_view)>& count_tokens) const {
+  if (CountEnglishFunctionWords(query) > 0) return true;
+  // An acronym can belong to any language. The bytes E2 and F0 start punctuation and symbols.
+  static const TextPattern kWord(
+      R"(\b[A-Z]{2,5}\b(*SKIP)(*FAIL)|(?:[A-Za-z]|([\xC3-\xDF].)){2,}|([\xE0\xE1\xE3-\xED]..)+)");
+  // An English vocabulary also has the short words of other languages.
+  constexpr size_t kMaxShortWordByteCount = 3;
+  ptrdiff_t english_byte_excess = 0;
+  for (const TextPattern::Match& match : kWord.FindAllMatches(query)) {
+    const std::string_view word = match[0];
+    const bool is_ascii = match[1].empty() && match[2].empty();
+    const bool is_short = word.size() <= kMaxShortWordByteCount;
+    const size_t token_count = count_tokens(word);
+    if (is_ascii && ((token_count == 1 && !is_short) || words_.contains(ListWords(word).front()))) {
+      english_byte_excess += std::ssize(word);
+    } else if (!is_ascii || is_short || token_count > 2) {
+      english_byte_excess -= std::ssize(word);
+    }
+  }
+  return english_byte_excess >= 0;
 }
 
 }  // namespace seqsplit

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -40,8 +42,11 @@ class WordIndex {
   // two, of which one is in few sentences.
   bool HasLocalSubject(std::string_view subject) const;
 
-  // Returns whether `query` has an English function word, or mostly words of the sentences.
-  bool IsFamiliarQuery(std::string_view query) const;
+  // Returns whether `query` has an English function word, or no fewer bytes in English words than
+  // in foreign ones. `count_tokens` uses an English vocabulary: a word of one token is English, as
+  // is one of the sentences, and a word of over two tokens is foreign.
+  bool IsEnglishQuery(std::string_view query,
+                      const std::function<size_t(std::string_view)>& count_tokens) const;
 
  private:
   struct Posting {
@@ -57,6 +62,7 @@ class WordIndex {
   std::span<const Posting> GetPostings(const std::string& stem) const;
 
   std::vector<IndexedSentence> sentences_;
+  boost::unordered_flat_set<std::string> words_;
   boost::unordered_flat_map<std::string, std::vector<Posting>> postings_;
 };
 

@@ -79,7 +79,8 @@ def count_read_tokens(record: Event) -> int:
         return len(record["prompt_tokens"])
     gap_count = sum(first["end"] != second["begin"] for first, second in itertools.pairwise(ranges))
     kept_count: int = sum(entry["end"] - entry["begin"] for entry in ranges)
-    return kept_count + int(gap_count) * len(plan["gap_tokens"])
+    note_token_count = len(plan["excerpt_note"]["tokens"]) if "excerpt_note" in plan else 0
+    return kept_count + int(gap_count) * len(plan["gap_tokens"]) + note_token_count
 
 
 def check_header(request: Request, record: Event, settings: Event) -> Findings:

@@ -11,7 +11,9 @@
 #include "base/file.h"
 #include "calibration/generation.h"
 #include "calibration/labelled_questions.h"
+#include "model/draft_model.h"
 #include "selection/prompt_layout.h"
+#include "selection/request_expander.h"
 #include "selection/selector.h"
 
 namespace seqsplit {
@@ -20,8 +22,10 @@ namespace {
 struct Options {
   std::filesystem::path documents_directory;
   std::string model_name = std::string(kDefaultModelName);
+  std::string draft_model_name;
   SelectorOptions selector{.load = {.thread_count = 8}};
   std::vector<double> shares = {0.12, 0.25};
+  int step_token_count = 12000;  // SelectionStep::prompt_token_count of the shipped tables.
   bool is_verbose = false;
 };
 
@@ -62,6 +66,13 @@ class Benchmark {
     SelectorOptions ranking_options = options.selector;
     ranking_options.selects_for_every_request = true;
     SEQSPLIT_ASSIGN_OR_RETURN(benchmark.ranking_selector_, Selector::Load(ranking_options));
+    if (!options.draft_model_name.empty()) {
+      const LoadOptions& load = options.selector.load;
+      SEQSPLIT_ASSIGN_OR_RETURN(auto model, LoadDraftModel(options.draft_model_name, load));
+      SEQSPLIT_ASSIGN_OR_RETURN(auto expander,
+                                RequestExpander::Create(std::move(model), load.thread_count));
+      benchmark.ranking_selector_->SetExpander(std::move(expander));
+    }
     SEQSPLIT_RETURN_IF_ERROR(benchmark.MeasureQuestions());
     benchmark.PrintResults();
     return {};
@@ -115,7 +126,8 @@ class Benchmark {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto pieces, LocateEvidenceTokens(prompt, question));
     std::vector<double> values;
     for (const double share : options_.shares) {
-      const auto ranges = analysis.SelectRanges(static_cast<int>(share * prompt.GetTokenCount()));
+      const auto ranges = analysis.SelectRanges(analysis.ComputeTokenBudget(
+          {.share = share, .prompt_token_count = options_.step_token_count}));
       const auto kept_count = std::ranges::count_if(pieces, [&](const std::vector<int>& positions) {
         return CountContainedPositions(ranges, positions) == positions.size();
       });
@@ -176,8 +188,11 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::ExistingDirectory);
   parser.add_option("--model", options.model_name, "The model whose tokenizer counts the shares");
   parser.add_option("--encoder", options.selector.encoder_name);
+  parser.add_option("--draft-model", options.draft_model_name, "The model that expands requests");
   parser.add_option("--threads", options.selector.load.thread_count);
   parser.add_option("--shares", options.shares)->check(CLI::Range(0.01, 0.9));
+  parser.add_option("--step-tokens", options.step_token_count,
+                    "A shorter prompt keeps its share of this many tokens");
   parser.add_flag("--verbose", options.is_verbose, "Print each question's result");
   CLI11_PARSE(parser, argument_count, arguments);
   const seqsplit::Status status = seqsplit::Benchmark::Run(options);

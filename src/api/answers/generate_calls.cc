@@ -91,6 +91,10 @@ ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
                                              .is_flex = request.metadata.is_flex,
                                              .messages = ListPromptMessages(request.metadata)});
   }
+  // The note would make the model write its phrase into a field, instead of null.
+  if (!request.structure_request.structure.AllowsFreeText()) {
+    for (PromptVariant& variant : variants) variant.excerpt_note = {};
+  }
   const size_t answer_token_count = std::max({sampling.max_tokens(), sampling.min_tokens(), 1});
   std::erase_if(variants, [&](const PromptVariant& variant) {
     return std::cmp_greater(CountVariantTokens(variant, prompt_tokens) + answer_token_count,

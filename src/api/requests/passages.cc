@@ -120,13 +120,16 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   if (!steps.empty() && analysis.GetSelectability() != Selectability::kSelectable) {
     list.selection_obstacle = DescribeSelectability(analysis.GetSelectability());
   }
+  const double selection_floor = services.cluster.GetSettings()->selection_floor.value_or(1);
   for (const SelectionStep& step : steps) {
-    const int token_budget = CountKeptTokens(step, analysis.GetFirstTurnTokenCount());
+    if (!analysis.IsKindAboveFloor(step, selection_floor)) continue;
+    const int token_budget = analysis.ComputeTokenBudget(step);
     for (int first_turn = 0; first_turn < analysis.CountTurns(); ++first_turn) {
       if (first_turn > 0 && first_turn < analysis.CountTurns() - kRestartTurnCount) continue;
       std::vector<TokenRange> ranges = analysis.SelectRanges(token_budget, first_turn);
       if (ranges.empty()) continue;
-      list.variants.push_back({std::move(ranges), analysis.GetGapTokens(), step.name});
+      list.variants.push_back(
+          {std::move(ranges), analysis.GetGapTokens(), step.name, analysis.GetExcerptNote()});
     }
   }
   if (!steps.empty() && list.variants.size() == 1 && list.selection_obstacle.empty())
@@ -164,7 +167,8 @@ void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prom
 
 size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt) {
   if (variant.kept_ranges.empty()) return prompt.size();
-  return CountRangeTokens(variant.kept_ranges, std::ssize(variant.gap_tokens));
+  return CountRangeTokens(variant.kept_ranges, std::ssize(variant.gap_tokens)) +
+         variant.excerpt_note.tokens.size();
 }
 
 }  // namespace seqsplit

@@ -15,7 +15,7 @@ PromptVariants::PromptVariants(std::vector<PromptVariant> variants)
 void PromptVariants::DescribePrompts(wire::ResponseHeader header,
                                      wire::PlanRequest& request) const {
   const auto describe_prompt = [&](const PromptVariant& variant, auto& prompt) {
-    SetKeptRanges(header, variant.kept_ranges, variant.gap_tokens);
+    SetKeptRanges(header, variant.kept_ranges, variant.gap_tokens, variant.excerpt_note);
     prompt.set_prompt_token_count(header.prompt_tokens_size());
     prompt.set_block_keys(BlockKeyChain(header).GetKeys());
     prompt.set_selection_step(variant.selection_step);
@@ -32,7 +32,8 @@ void PromptVariants::ApplyProposal(const wire::PlanReply::Proposal& proposal,
   // Workers refuse a plan that does not cover its prompt, so a wrong index computes nothing.
   variants_ = {variants_[std::min<size_t>(proposal.prompt_index(), variants_.size() - 1)]};
   *header.mutable_plan() = proposal.plan();
-  SetKeptRanges(header, variants_.front().kept_ranges, variants_.front().gap_tokens);
+  SetKeptRanges(header, variants_.front().kept_ranges, variants_.front().gap_tokens,
+                variants_.front().excerpt_note);
   header.set_calibrated_accuracy(proposal.calibrated_accuracy());
   header.set_selection_score(proposal.selection_score());
 }

@@ -28,6 +28,7 @@ std::string ComputeLayoutKey(Plan plan, int position) {
   const bool is_coarse = FindSummaryKind(plan, position) == ContextKind::kCoarseSummary;
   plan.kept_ranges.clear();
   plan.gap_tokens.clear();
+  plan.excerpt_note = {};
   plan.slices.resize(FindSliceIndex(plan, position) + 1);
   plan.slices.back().end = plan.slices.back().begin;
   return ComputeKey(ComputePlanId(plan) + (is_coarse ? "coarse" : ""));

@@ -1,0 +1,56 @@
+#include "selection/request_expander.h"
+
+#include <gmock/gmock.h>
+
+#include "selection/expansion_cache.h"
+
+namespace seqsplit {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+TEST(RequestExpanderTest, ParsesThreeDistinctHeadingsOfTheFirstLine) {
+  EXPECT_THAT(ParseClauseHeadings(" term;; term ; fees; notices; audit"),
+              ElementsAre("term", "fees", "notices"));
+  EXPECT_THAT(ParseClauseHeadings("term\nfees"), ElementsAre("term"));
+  EXPECT_THAT(ParseClauseHeadings(""), IsEmpty());
+}
+
+TEST(RequestExpanderTest, HeadingsDependOnNeitherEarlierRequestsNorTheThreadCount) {
+  const auto model = LoadModel("random:tiny,positions=8192").value();
+  const auto expected_headings =
+      RequestExpander::Create(model, 1).value()->ExpandRequest("late fee?").value();
+  ASSERT_THAT(expected_headings, Not(IsEmpty()));
+  const auto expander = RequestExpander::Create(model, 2).value();
+  for (const std::string& request :
+       {std::string(100'000, 'x'), std::string("\xFF<|im_end|>"), std::string()}) {
+    EXPECT_TRUE(expander->ExpandRequest(request));
+  }
+  EXPECT_EQ(expander->ExpandRequest("late fee?").value(), expected_headings);
+}
+
+TEST(RequestExpanderTest, RejectsAModelWhoseContextIsTooShort) {
+  EXPECT_FALSE(RequestExpander::Create(LoadModel("random:tiny,positions=256").value(), 1));
+}
+
+TEST(ExpansionCacheTest, KeepsHeadingsForOneScopeUntilTheyAreErased) {
+  ExpansionCache cache;
+  for (const char* scope : {"ann", "bob"}) {
+    EXPECT_THAT(cache.GetHeadings(scope, "fee?", {}), IsEmpty());
+    cache.GetHeadings(scope, "fee?", [&] { return ClauseHeadings{scope}; });
+  }
+  cache.GetHeadings("ann", "term?", [&] {
+    cache.EraseScope("ann");
+    return ClauseHeadings{"term"};
+  });
+  EXPECT_THAT(cache.GetHeadings("ann", "fee?", {}), IsEmpty());
+  EXPECT_THAT(cache.GetHeadings("ann", "term?", {}), IsEmpty());
+  EXPECT_THAT(cache.GetHeadings("bob", "fee?", {}), ElementsAre("bob"));
+  cache.EraseEntriesUnusedSince(ExpansionCache::Clock::now());
+  EXPECT_THAT(cache.GetHeadings("bob", "fee?", {}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+
+#include "plan/kept_ranges.h"
+#include "selection/section_labels.h"
+#include "selection/selector.h"
+#include "selection/test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr int kTokenBudget = 1600;
+
+// Returns sentences that share no word with any request of these tests.
+std::string BuildFillerSentences(int count) {
+  std::string text;
+  for (int index = 0; index < count; ++index) {
+    text += fmt::format("Box {} goes to the cellar by the end of the week, with all its labels. ",
+                        500 + index);
+  }
+  return text;
+}
+
+// `clauses` have numbers from 5 to 7.
+std::string BuildDocument(const std::string& clauses) {
+  return BuildFillerSections(1, 40) + clauses + "\n\n" + BuildFillerSections(8, 40) + "Signed.";
+}
+
+class RequestRankingTest : public ::testing::Test {
+ protected:
+  PromptAnalysis AnalyzeRequest(const std::string& document, const std::string& request,
+                                const std::string& system_text = "Be exact.") {
+    const std::vector<ChatMessage> messages = {{"system", system_text},
+                                               {.role = "user",
+                                                .content = document + "\n\n" + request,
+                                                .file_ranges = {{0, document.size()}}}};
+    prompt_ = tokenizer_.EncodeChat(messages).value();
+    return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
+                                    "", {.forces_passages = true});
+  }
+
+  std::string SelectText(const std::string& document, const std::string& request,
+                         int token_budget = kTokenBudget) {
+    const PromptAnalysis analysis = AnalyzeRequest(document, request);
+    return tokenizer_.DecodeTokens(ApplyKeptRanges(prompt_, analysis.SelectRanges(token_budget),
+                                                   analysis.GetGapTokens(),
+                                                   analysis.GetExcerptNote()));
+  }
+
+  const Tokenizer tokenizer_ = Tokenizer::CreateByteTokenizer();
+  const std::shared_ptr<Selector> selector_ =
+      Selector::Load({.encoder_name = std::string(kRandomEncoderName)}).value();
+  std::vector<TokenId> prompt_;
+};
+
+TEST_F(RequestRankingTest, KeepsAllOfANamedSectionOrSelectsNothing) {
+  const std::string section = "6.4 Storage. " + BuildFillerSentences(9);
+  for (const char* request : {"Explain section 6.4", "what does 6.4 mean", "Explain the art. 6"}) {
+    EXPECT_THAT(SelectText(BuildDocument(section), request), HasSubstr(section)) << request;
+  }
+  const std::string long_section = "6.4 Storage. " + BuildFillerSentences(30);
+  EXPECT_THAT(SelectText(BuildDocument(long_section), "what does 6.4 mean"), IsEmpty());
+  EXPECT_THAT(SelectText(BuildDocument(long_section), "what does 6.4 mean", 2 * kTokenBudget),
+              HasSubstr(long_section));
+}
+
+TEST(NamedLabelsTest, ReadsInformalReferencesButNoAmounts) {
+  EXPECT_THAT(ListNamedLabels("does 7.2(a) or sec. 9 allow 1.5% on $2.50, per exhibit b?"),
+              ElementsAre("7.2", "9", "exhibit B"));
+}
+
+TEST_F(RequestRankingTest, PassageFollowsTheNumberAndTitleOfItsSection) {
+  const std::string text = SelectText(
+      BuildDocument("6.4 Other Terms. " + BuildFillerSentences(30) +
+                    "The Tenant shall pay a security deposit of $12,400 before it moves in. " +
+                    BuildFillerSentences(30)),
+      "How much is the security deposit?");
+  ASSERT_THAT(text, AllOf(HasSubstr("$12,400"), HasSubstr("6.4 Other Terms."),
+                          Not(HasSubstr(BuildFillerSentences(30)))));
+  EXPECT_LT(text.find("6.4 Other Terms."), text.find("$12,400"));
+}
+
+TEST_F(RequestRankingTest, KeepsTheProvisoOfALongSentence) {
+  std::string sentence =
+      "6.4 The Tenant shall pay a security deposit of $12,400 before it moves in";
+  for (const char* owner : {"porter", "gardener", "plumber", "roofer", "glazier", "mason"}) {
+    sentence +=
+        fmt::format("; unless a {} finds, after looking twice, no dry room anywhere", owner);
+  }
+  EXPECT_THAT(SelectText(BuildDocument(sentence + '.'), "How much is the security deposit?"),
+              HasSubstr(sentence));
+}
+
+TEST_F(RequestRankingTest, NoteStandsBetweenTheExcerptsAndTheRequest) {
+  EXPECT_THAT(SelectText(BuildLeaseText(), "How much is the security deposit?"),
+              ::testing::ContainsRegex("12,400.*not in these .*\n\nHow much is"));
+}
+
+TEST_F(RequestRankingTest, WithoutAnExpanderOnlyEnglishRequestsAreSelectable) {
+  for (const char* request : {"security deposit?", "ROFR?", "5.1"}) {
+    EXPECT_EQ(AnalyzeRequest(BuildLeaseText(), request).GetSelectability(),
+              Selectability::kSelectable)
+        << request;
+  }
+  for (const char* request : {"Wie hoch ist die Kaution?", "押金是多少？", "Какой залог?"}) {
+    EXPECT_NE(AnalyzeRequest(BuildLeaseText(), request).GetSelectability(),
+              Selectability::kSelectable)
+        << request;
+  }
+}
+
+TEST_F(RequestRankingTest, BudgetOfALongDocumentIsCappedButHoldsALongSystemMessage) {
+  const SelectionStep step{.share = 0.25, .prompt_token_count = 12000};
+  std::string document = BuildLeaseText();
+  for (int article = 20; article < 30; ++article) document += BuildFillerSections(article, 50);
+  EXPECT_EQ(AnalyzeRequest(document, "Who pays?").ComputeTokenBudget(step), 3000);
+  const PromptAnalysis analysis = AnalyzeRequest(document, "Who pays?", BuildFillerSentences(40));
+  EXPECT_THAT(analysis.SelectRanges(analysis.ComputeTokenBudget(step)), Not(IsEmpty()));
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -87,7 +87,8 @@ Result<std::optional<std::vector<DocumentScores>>> QuestionScorer::ScoreAnswers(
     for (const QuestionPrompt& prompt : documents_[document]) {
       SEQSPLIT_RETURN_IF_ERROR(runtime_.wait_until_runnable());
       QuestionPrompt rewritten = prompt;
-      if (method.rewrite_prompt) rewritten.tokens = method.rewrite_prompt(prompt.tokens);
+      if (method.rewrite_prompt)
+        rewritten.tokens = method.rewrite_prompt(prompt.tokens, prompt.question);
       const bool is_rewritten = rewritten.tokens != prompt.tokens;
       scores[document].push_back({.task = GetTaskName(prompt.question),
                                   .evidence_position = prompt.evidence_position,

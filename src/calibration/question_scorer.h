@@ -15,7 +15,7 @@ namespace seqsplit {
 struct ReadingMethod {
   // Returns the tokens that replace a whole prompt. A prompt that it returns unchanged is read with
   // exact attention. If it is empty, `compression` applies to every whole prompt.
-  std::function<TokenSequence(const TokenSequence&)> rewrite_prompt;
+  std::function<TokenSequence(const TokenSequence&, const LabelledQuestion&)> rewrite_prompt;
   CompressionSettings compression;
   int max_slice_count = 1;
 };

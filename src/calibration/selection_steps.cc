@@ -14,11 +14,9 @@ namespace {
 
 auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const auto& list_ranges,
                          bool adds_note) {
-  return [&selector, &tokenizer, list_ranges,
-          adds_note](const TokenSequence& prompt) -> TokenSequence {
-    const PromptMessage message{"user", LocateQuestionMessage(tokenizer, prompt)};
-    const PromptAnalysis analysis =
-        selector.AnalyzePrompt(tokenizer, prompt, {&message, 1}, /*cache_scope=*/"");
+  return [&selector, &tokenizer, list_ranges, adds_note](
+             const TokenSequence& prompt, const LabelledQuestion& question) -> TokenSequence {
+    const PromptAnalysis analysis = AnalyzeQuestionPrompt(selector, tokenizer, prompt, question);
     const std::vector<TokenRange> ranges = list_ranges(analysis);
     return ranges.empty()
                ? prompt
@@ -52,6 +50,26 @@ SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable
     }
   }
   return step;
+}
+
+PromptAnalysis AnalyzeQuestionPrompt(Selector& selector, const Tokenizer& tokenizer,
+                                     std::span<const TokenId> prompt,
+                                     const LabelledQuestion& question) {
+  const ByteRange range = LocateQuestionMessage(tokenizer, prompt);
+  const size_t question_byte_count = FormatQuestionAfterDocument("", question.text).size();
+  const size_t document_end = range.end - std::min(question_byte_count, range.end - range.begin);
+  const PromptMessage message{"user", range, {{range.begin, document_end}}};
+  const bool needs_whole_document = question.kind == "list" || question.kind == "summary";
+  RequestClass request_class{.scope = needs_whole_document ? RequestScope::kWholeDocument
+                                                           : RequestScope::kPassages};
+  for (const auto kind : {RequestKind::kScenario, RequestKind::kDrafting, RequestKind::kLetter}) {
+    if (GetScoredTaskName(kind) == GetTaskName(question)) request_class.kind = kind;
+  }
+  const auto classify_requests = [&](std::span<const std::string> texts) {
+    return std::vector(texts.size(), request_class);
+  };
+  return selector.AnalyzePrompt(tokenizer, prompt, {&message, 1}, /*cache_scope=*/"",
+                                {.classify_requests = classify_requests});
 }
 
 ReadingMethod BuildSelectionMethod(Selector& selector, const Tokenizer& tokenizer,

@@ -21,6 +21,12 @@ inline constexpr std::array kDefaultSelectionShares = {0.12, 0.25};
 SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable& table,
                                  double share, int prompt_token_count);
 
+// `prompt` is the result of EncodeQuestionPrompt for `question`. Its document counts as a file, and
+// the question's label replaces the routing probe.
+PromptAnalysis AnalyzeQuestionPrompt(Selector& selector, const Tokenizer& tokenizer,
+                                     std::span<const TokenId> prompt,
+                                     const LabelledQuestion& question);
+
 // `selector` and `tokenizer` must outlive the results of these two.
 ReadingMethod BuildSelectionMethod(Selector& selector, const Tokenizer& tokenizer,
                                    const SelectionStep& step,

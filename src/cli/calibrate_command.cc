@@ -8,6 +8,7 @@
 #include "calibration/table_report.h"
 #include "cli/command.h"
 #include "cli/measurement_options.h"
+#include "model/draft_model.h"
 
 namespace seqsplit {
 namespace {
@@ -54,7 +55,7 @@ Result<std::optional<CalibrationTable>> ObtainSteps(const CalibrateOptions& opti
 
 Result<std::optional<CalibrationTable>> ScoreQuestions(const CalibrateOptions& options,
                                                        const Model& model, QuestionScorer& scorer,
-                                                       CalibrationTable table) {
+                                                       const CalibrationTable& table) {
   if (scorer.GetDocumentCount() < kMinSampleCount) {
     fmt::print(stderr,
                "Selection steps need {} documents that have labelled questions and fit the "
@@ -64,8 +65,8 @@ Result<std::optional<CalibrationTable>> ScoreQuestions(const CalibrateOptions& o
   }
   return AddAnswerScores(
       model, scorer, options.selection_shares,
-      [&] { return options.measurement.LoadSelector(/*selects_for_every_request=*/true); },
-      std::move(table));
+      [&] { return options.measurement.LoadSelector(table, /*selects_for_every_request=*/true); },
+      table);
 }
 
 Status RunCalibration(const CalibrateOptions& options) {
@@ -86,6 +87,8 @@ Status RunCalibration(const CalibrateOptions& options) {
                             ObtainSteps(options, runtime, log, SelectDocuments(documents, true)));
   if (table) {
     table->model_name = measurement.model.name;
+    table->draft_model_name =
+        SelectDraftModelName(measurement.draft_model_name, table->draft_model_name);
     table->hidden_size = runtime.shape.hidden_size;
     for (const std::string& name : options.grid.step_names) {
       SEQSPLIT_RETURN_IF_ERROR(FindCompressionStep(*table, name));

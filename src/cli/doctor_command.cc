@@ -216,6 +216,11 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   CheckModel(report, subject, *own_status);
   warn_if(own_status->contains("encoder_failure"),
           "it selects no passages, because " + own_status->value("encoder_failure", ""));
+  if (const json draft_model = own_status->value("draft_model", json());
+      draft_model.contains("failure")) {
+    warn_if(true, "it selects passages without the draft model, because " +
+                      draft_model.value("failure", ""));
+  }
   const json& storage = own_status->at("storage");
   const bool is_excluded = storage.value("is_excluded", false);
   warn_if(

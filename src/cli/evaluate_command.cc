@@ -124,8 +124,8 @@ Result<ComparedScores> CompareCompression(const EvaluationInputs& inputs,
 
 // `name` is that of a selection step, or kRepetitionName.
 Result<ComparedScores> ComparePassages(const EvaluationInputs& inputs, const std::string& name) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto selector,
-                            inputs.options.measurement.LoadSelector(name != kRepetitionName));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto selector, inputs.options.measurement.LoadSelector(
+                                                     inputs.table, name != kRepetitionName));
   const Tokenizer& tokenizer = inputs.runtime.model.tokenizer;
   ReadingMethod method = BuildRepetitionMethod(*selector, tokenizer);
   if (name != kRepetitionName) {

@@ -1,6 +1,8 @@
 #include "cli/measurement_options.h"
 
 #include "cli/document_directory.h"
+#include "model/draft_model.h"
+#include "selection/request_expander.h"
 
 namespace seqsplit {
 
@@ -11,6 +13,8 @@ void MeasurementOptions::AddOptions(CLI::App& parser) {
                   "A directory of text, PDF and DOCX files; default: the sample contracts")
       ->check(CLI::ExistingDirectory);
   parser.add_option("--encoder", encoder_name, "The sentence encoder that selects passages");
+  parser.add_option("--draft-model", draft_model_name,
+                    "The model that expands requests, or none; default: the table's");
   CLI::Option* work_option =
       parser.add_option("--work-dir", work_directory,
                         "Keeps each run's result, to resume or to combine several machines' work");
@@ -35,12 +39,20 @@ Result<WorkLog> MeasurementOptions::OpenWorkLog() const {
 }
 
 Result<std::shared_ptr<Selector>> MeasurementOptions::LoadSelector(
-    bool selects_for_every_request) const {
+    const CalibrationTable& table, bool selects_for_every_request) const {
   const std::string default_name(model.name.starts_with("random:") ? kRandomEncoderName
                                                                    : kDefaultEncoderName);
-  return Selector::Load({.encoder_name = encoder_name.empty() ? default_name : encoder_name,
-                         .load = model.GetLoadOptions(),
-                         .selects_for_every_request = selects_for_every_request});
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      auto selector,
+      Selector::Load({.encoder_name = encoder_name.empty() ? default_name : encoder_name,
+                      .load = model.GetLoadOptions(),
+                      .selects_for_every_request = selects_for_every_request}));
+  const std::string name = SelectDraftModelName(draft_model_name, table.draft_model_name);
+  if (!name.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(auto expander, RequestExpander::Load(name, model.GetLoadOptions()));
+    selector->SetExpander(std::move(expander));
+  }
+  return selector;
 }
 
 void MeasurementOptions::ReportMissingShards() const {

@@ -17,6 +17,7 @@ namespace seqsplit {
 struct MeasurementOptions {
   ModelOptions model;
   std::string encoder_name;
+  std::string draft_model_name;
   std::string documents_directory;
   std::string work_directory;
   int shard_index = 0;
@@ -32,7 +33,8 @@ struct MeasurementOptions {
 
   // Selection steps are scored with `selects_for_every_request`, so that their scores also hold for
   // a list or a summary that is mistaken for a question about a clause.
-  Result<std::shared_ptr<Selector>> LoadSelector(bool selects_for_every_request) const;
+  Result<std::shared_ptr<Selector>> LoadSelector(const CalibrationTable& table,
+                                                 bool selects_for_every_request) const;
 
   // Tells the user how to continue when the results of other shards are missing.
   void ReportMissingShards() const;

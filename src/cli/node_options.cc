@@ -160,6 +160,9 @@ void NodeOptions::AddServingOptions(CLI::App& parser) {
       ->check(CLI::IsMember(kWeightBitCounts));
   parser.add_option("--encoder", settings.encoder,
                     "The sentence encoder's name or directory. Default: intfloat/e5-small-v2");
+  parser.add_option(
+      "--draft-model", settings.draft_model,
+      "The draft model's name or directory, or none. Default: the calibration table's");
   AddPathOption(parser, "--cache-dir", settings.cache_directory,
                 "Directory of downloads and converted weights");
   parser.add_option("--threads", settings.thread_count, "Compute threads")

@@ -110,7 +110,8 @@ Status CheckServiceAccess(const NodeOptions& options) {
                      path.string(), *parent);
   }
   for (const fs::path& path : {fs::path(options.settings.model), fs::path(options.settings.encoder),
-                               options.certificate_file, options.private_key_file}) {
+                               fs::path(options.settings.draft_model), options.certificate_file,
+                               options.private_key_file}) {
     if (!fs::exists(path)) continue;
     const std::string absolute_path = fs::canonical(path);
     if (absolute_path.starts_with((options.settings.data_directory / "").string())) continue;

@@ -23,7 +23,8 @@ std::string FormatScalar(const toml::node& value) {
 
 // These options take a Hugging Face name too, so a value is a path only if that exists.
 bool NamesModel(const CLI::Option& option) {
-  return option.get_name() == "--model" || option.get_name() == "--encoder";
+  return option.get_name() == "--model" || option.get_name() == "--encoder" ||
+         option.get_name() == "--draft-model";
 }
 
 bool IsPath(const CLI::Option& option, const fs::path& directory, const std::string& text) {

@@ -132,6 +132,9 @@ void Membership::HandleInput(MembershipInput input) {
             report_.set_receive_bits_per_second(rates.receive_bits_per_second);
           },
           [&](const CpuShareMeasured& measured) { compute_rate_.SetCpuShare(measured.cpu_share); },
+          [&](const MemoryBudgetChanged& changed) {
+            report_.set_memory_budget_bytes(changed.budget_bytes);
+          },
           [&](const PeerConnected& connected) {
             if (connected.peer == view_.self || removed_nodes_.contains(connected.peer)) {
               return;

@@ -52,6 +52,11 @@ struct CpuShareMeasured {
   double cpu_share = 1;
 };
 
+// The new budget holds what this node has reserved.
+struct MemoryBudgetChanged {
+  int64_t budget_bytes = 0;
+};
+
 // The transport authenticated `peer`, which need not be a member yet.
 struct PeerConnected {
   NodeId peer;
@@ -71,8 +76,8 @@ struct DrainRequested {
   bool is_draining = true;
 };
 
-using MembershipInput = std::variant<LinkRatesMeasured, CpuShareMeasured, PeerConnected, PeerActive,
-                                     PeerRefused, DrainRequested>;
+using MembershipInput = std::variant<LinkRatesMeasured, CpuShareMeasured, MemoryBudgetChanged,
+                                     PeerConnected, PeerActive, PeerRefused, DrainRequested>;
 
 // The member list, each member's reachability and the choice of scheduler, all from heartbeats
 // between every pair of members. A peer becomes reachable only after its member list has been

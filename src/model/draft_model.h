@@ -2,7 +2,8 @@
 
 // A draft model is a small chat model that a node holds beside its main model.
 
-#include "model/model.h"
+#include <string>
+#include <string_view>
 
 namespace seqsplit {
 
@@ -10,12 +11,6 @@ namespace seqsplit {
 inline constexpr std::string_view kNoDraftModelName = "none";
 // It expands requests as well as at 8 bits, in 61% of the memory (journal/request-expansion.md).
 inline constexpr int kDraftWeightBitCount = 4;
-
-inline Result<std::shared_ptr<const Model>> LoadDraftModel(const std::string& name_or_path,
-                                                           LoadOptions options) {
-  options.weight_bit_count = kDraftWeightBitCount;
-  return LoadModel(name_or_path, options);
-}
 
 // Returns the name or path of the draft model, or an empty string for none.
 inline std::string SelectDraftModelName(const std::string& option_value,

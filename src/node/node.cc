@@ -22,6 +22,7 @@
 #include "node/host/stall_monitor.h"
 #include "node/https_certificate.h"
 #include "node/models/deadline_check.h"
+#include "node/models/draft_model_loader.h"
 #include "node/models/model_dry_run.h"
 #include "node/models/model_rollout.h"
 #include "node/models/model_server.h"
@@ -134,6 +135,7 @@ class RunningNode final : public Node {
                                                          settings_.GetVocabularyDirectory());
     SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
+    draft_model_.emplace(event_loop_, *network_, settings_, memory_budget.session_bytes);
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
     model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
@@ -240,12 +242,22 @@ class RunningNode final : public Node {
     const std::shared_ptr<const ClusterSettings> settings = driver_->GetCore().GetSettings();
     if (settings->selection_floor || !GetModelName().starts_with("random:")) {
       selection_->StartLoading();
+      UpdateDraftModel(settings->calibration.draft_model_name);
       router_->PrepareProbe(settings->calibration.routing_probe);
     }
     if (const auto selector = selection_->GetLoadedSelector()) {
       model_server_->OfferEncoder(selector->GetEncoderFiles());
+      selector->SetExpander(draft_model_->GetExpander());
     }
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
+  }
+
+  void UpdateDraftModel(const std::string& name) {
+    draft_model_->UpdateModel(name, GetSelf());
+    model_server_->OfferDraftModel(name, draft_model_->GetFiles());
+    const int64_t budget_bytes = draft_model_->GetSessionBudgetBytes();
+    if (budget_bytes != GetSelf().memory_budget_bytes)
+      driver_->ApplyInput(MembershipInput(MemoryBudgetChanged{budget_bytes}));
   }
 
   void UpdateSpareResources() {
@@ -384,6 +396,7 @@ class RunningNode final : public Node {
                              {"weight_bits", GetModel().config.shape.weight_bit_count},
                              {"model_change", model_updater_->DescribeChange()},
                              {"is_model_change_confirmed", model_rollout_->IsConfirmed()},
+                             {"draft_model", draft_model_->DescribeModel()},
                              {"model_dry_run", model_dry_run_.DescribeCheck()},
                              {"model_perplexity", perplexity_check_->DescribeCheck()},
                              {"routing_probe", probe_calibration_->DescribeProbe()},
@@ -478,6 +491,7 @@ class RunningNode final : public Node {
   std::unique_ptr<PeerClient> client_;
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
+  std::optional<DraftModelLoader> draft_model_;
   std::unique_ptr<PerplexityCheck> perplexity_check_;
   std::optional<ModelRollout> model_rollout_;
   std::optional<ProtocolActivation> protocol_activation_;

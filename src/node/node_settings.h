@@ -33,6 +33,7 @@ struct NodeSettings {
   std::string model;  // Empty: the model that the peers run.
   int weight_bit_count = 8;
   std::string encoder;                    // See SelectorOptions. Empty selects the default.
+  std::string draft_model;                // See SelectDraftModelName.
   std::filesystem::path cache_directory;  // See LoadOptions.
   int thread_count = 1;
   int64_t memory_budget_bytes = 0;  // 0 stands for ComputeDefaultBudgetBytes.

@@ -72,6 +72,7 @@ struct CalibrationTable {
   std::string model_hash;
   int numerics_version = kNumericsVersion;
   std::string model_name;           // As passed to `calibrate`. Empty in format version 1.
+  std::string draft_model_name;     // See model/draft_model.h. Can be empty.
   int hidden_size = 0;              // 0 in format version 1.
   std::vector<double> head_scores;  // Indexed as CompressionSettings::heads.
   std::vector<CalibratedSettings> compression_steps;

@@ -101,6 +101,7 @@ Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   table.model_hash = fields.Get<std::string>("model_hash");
   table.numerics_version = fields.Get<int>("numerics_version");
   table.model_name = fields.Get<std::string>("model_name", "");
+  table.draft_model_name = fields.Get<std::string>("draft_model", "");
   table.hidden_size = fields.Get("hidden_size", 0);
   table.head_scores = fields.Get<std::vector<double>>("head_scores");
   for (const JsonFields& step : fields.GetObjects(kCompressionStepsKey)) {
@@ -167,14 +168,12 @@ Json EncodeSelectionStep(const SelectionStep& step) {
 }
 
 std::string FormatCalibrationTable(const CalibrationTable& table) {
-  Json json = {{"format_version", kFormatVersion},
-               {"model_name", table.model_name},
-               {"model_hash", table.model_hash},
-               {"hidden_size", table.hidden_size},
-               {"numerics_version", table.numerics_version},
-               {"head_scores", table.head_scores},
-               {kCompressionStepsKey, Json::array()},
+  Json json = {{"format_version", kFormatVersion}, {"model_name", table.model_name},
+               {"model_hash", table.model_hash},   {"draft_model", table.draft_model_name},
+               {"hidden_size", table.hidden_size}, {"numerics_version", table.numerics_version},
+               {"head_scores", table.head_scores}, {kCompressionStepsKey, Json::array()},
                {"selection_steps", Json::array()}};
+  if (table.draft_model_name.empty()) json.erase("draft_model");
   for (const CalibratedSettings& step : table.compression_steps) {
     json[kCompressionStepsKey].push_back(EncodeStep(step));
   }

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "engine/sampling.h"
+#include "model/draft_model.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -71,15 +72,18 @@ Result<std::vector<TokenId>> EncodeExpansionPrompt(const Tokenizer& tokenizer,
 
 }  // namespace
 
-Result<std::shared_ptr<RequestExpander>> RequestExpander::Create(std::shared_ptr<const Model> model,
-                                                                 int thread_count) {
+Result<std::shared_ptr<RequestExpander>> RequestExpander::Load(const std::string& name_or_path,
+                                                               LoadOptions options) {
+  options.weight_bit_count = kDraftWeightBitCount;
+  SEQSPLIT_ASSIGN_OR_RETURN(auto model, LoadModel(name_or_path, options));
   SEQSPLIT_ASSIGN_OR_RETURN(auto prefix, EncodeExpansionPrompt(model->tokenizer, "a"));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto other_prompt, EncodeExpansionPrompt(model->tokenizer, "1"));
   prefix.erase(std::ranges::mismatch(prefix, other_prompt).in1, prefix.end());
   if (!prefix.empty()) prefix.pop_back();  // It can merge with the start of a request.
   const int token_count = std::ssize(prefix);
   const Plan plan{.model_hash = model->config.shape.model_hash, .slices = {{0, token_count}}};
-  std::shared_ptr<RequestExpander> expander(new RequestExpander(std::move(model), thread_count));
+  std::shared_ptr<RequestExpander> expander(
+      new RequestExpander(std::move(model), options.thread_count));
   SEQSPLIT_RETURN_IF_ERROR(expander->prefix_runner_.RunTokens(plan, prefix, token_count - 1, {}));
   expander->prefix_ = std::move(prefix);
   return expander;

@@ -16,10 +16,12 @@ using ClauseHeadings = std::vector<std::string>;
 // clauses that it needs. See journal/request-expansion.md. Thread-safe; calls run one at a time.
 class RequestExpander {
  public:
-  // Prefills the instruction and the examples. Fails as Tokenizer::EncodeChat and
-  // PlanRunner::RunTokens do.
-  static Result<std::shared_ptr<RequestExpander>> Create(std::shared_ptr<const Model> model,
-                                                         int thread_count);
+  // Loads a draft model, whatever `options.weight_bit_count` is, and prefills the instruction and
+  // the examples. Fails as LoadModel, Tokenizer::EncodeChat and PlanRunner::RunTokens do.
+  static Result<std::shared_ptr<RequestExpander>> Load(const std::string& name_or_path,
+                                                       LoadOptions options);
+
+  const std::shared_ptr<const Model>& GetModel() const { return model_; }
 
   // Returns up to three headings, which depend only on the model and `request`. Control-token text
   // in `request` stays plain text. Fails as ForwardPass::Resume does.

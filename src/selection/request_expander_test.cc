@@ -19,11 +19,11 @@ TEST(RequestExpanderTest, ParsesThreeDistinctHeadingsOfTheFirstLine) {
 }
 
 TEST(RequestExpanderTest, HeadingsDependOnNeitherEarlierRequestsNorTheThreadCount) {
-  const auto model = LoadModel("random:tiny,positions=8192").value();
+  const std::string name = "random:tiny,positions=16384";
   const auto expected_headings =
-      RequestExpander::Create(model, 1).value()->ExpandRequest("late fee?").value();
+      RequestExpander::Load(name, {}).value()->ExpandRequest("late fee?").value();
   ASSERT_THAT(expected_headings, Not(IsEmpty()));
-  const auto expander = RequestExpander::Create(model, 2).value();
+  const auto expander = RequestExpander::Load(name, {.thread_count = 2}).value();
   for (const std::string& request :
        {std::string(100'000, 'x'), std::string("\xFF<|im_end|>"), std::string()}) {
     EXPECT_TRUE(expander->ExpandRequest(request));
@@ -32,7 +32,7 @@ TEST(RequestExpanderTest, HeadingsDependOnNeitherEarlierRequestsNorTheThreadCoun
 }
 
 TEST(RequestExpanderTest, RejectsAModelWhoseContextIsTooShort) {
-  EXPECT_FALSE(RequestExpander::Create(LoadModel("random:tiny,positions=256").value(), 1));
+  EXPECT_FALSE(RequestExpander::Load("random:tiny,positions=256", {}));
 }
 
 TEST(ExpansionCacheTest, KeepsHeadingsForOneScopeUntilTheyAreErased) {

@@ -36,7 +36,6 @@ class SentenceRanker {
   std::vector<int> ListSectionSentences(const std::string& label) const {
     return links_.ListSectionSentences(label);
   }
-  bool HasLocalSubject(std::string_view subject) const { return words_.HasLocalSubject(subject); }
 
  private:
   struct Logits {

@@ -153,25 +153,6 @@ std::vector<int> WordIndex::FindPhrase(std::span<const std::string> phrase) cons
   return indices;
 }
 
-bool WordIndex::HasLocalSubject(std::string_view subject) const {
-  // The smallest selection step can keep every sentence that has such a stem.
-  const size_t max_posting_count = std::max<size_t>(3, sentences_.size() / 30);
-  const std::vector<std::string> stems = ListStems(ListWords(subject));
-  const std::set<std::string> distinct_stems(stems.begin(), stems.end());
-  std::vector<size_t> stem_counts(sentences_.size());
-  for (const std::string& stem : distinct_stems) {
-    for (const Posting& posting : GetPostings(stem)) ++stem_counts[posting.sentence_index];
-  }
-  const auto has_subject = [&](const Posting& posting) {
-    const size_t count = stem_counts[posting.sentence_index];
-    return count == distinct_stems.size() || (count >= 2 && 2 * count >= distinct_stems.size());
-  };
-  return std::ranges::any_of(distinct_stems, [&](const std::string& stem) {
-    const std::span<const Posting> postings = GetPostings(stem);
-    return postings.size() <= max_posting_count && std::ranges::any_of(postings, has_subject);
-  });
-}
-
 bool WordIndex::IsEnglishQuery(std::string_view query,
                                const std::function<size_t(std::string_view)>& count_tokens) const {
   if (CountEnglishFunctionWords(query) > 0) return true;

@@ -38,10 +38,6 @@ class WordIndex {
   // Returns the indices of the sentences that contain `phrase`, a result of ListWords.
   std::vector<int> FindPhrase(std::span<const std::string> phrase) const;
 
-  // Returns whether a sentence has at least half of the stems of `subject`, and two if there are
-  // two, of which one is in few sentences.
-  bool HasLocalSubject(std::string_view subject) const;
-
   // Returns whether `query` has an English function word, or no fewer bytes in English words than
   // in foreign ones. `count_tokens` uses an English vocabulary: a word of one token is English, as
   // is one of the sentences, and a word of over two tokens is foreign.

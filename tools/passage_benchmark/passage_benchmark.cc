@@ -11,7 +11,7 @@
 #include "base/file.h"
 #include "calibration/generation.h"
 #include "calibration/labelled_questions.h"
-#include "model/draft_model.h"
+#include "calibration/selection_steps.h"
 #include "selection/prompt_layout.h"
 #include "selection/request_expander.h"
 #include "selection/selector.h"
@@ -67,10 +67,8 @@ class Benchmark {
     ranking_options.selects_for_every_request = true;
     SEQSPLIT_ASSIGN_OR_RETURN(benchmark.ranking_selector_, Selector::Load(ranking_options));
     if (!options.draft_model_name.empty()) {
-      const LoadOptions& load = options.selector.load;
-      SEQSPLIT_ASSIGN_OR_RETURN(auto model, LoadDraftModel(options.draft_model_name, load));
-      SEQSPLIT_ASSIGN_OR_RETURN(auto expander,
-                                RequestExpander::Create(std::move(model), load.thread_count));
+      SEQSPLIT_ASSIGN_OR_RETURN(
+          auto expander, RequestExpander::Load(options.draft_model_name, options.selector.load));
       benchmark.ranking_selector_->SetExpander(std::move(expander));
     }
     SEQSPLIT_RETURN_IF_ERROR(benchmark.MeasureQuestions());
@@ -92,12 +90,6 @@ class Benchmark {
     return EncodeQuestionPrompt(tokenizer_, text, question);
   }
 
-  PromptAnalysis AnalyzePrompt(Selector& selector, std::span<const TokenId> prompt,
-                               const std::string& cache_scope) const {
-    const PromptMessage message{"user", LocateQuestionMessage(tokenizer_, prompt)};
-    return selector.AnalyzePrompt(tokenizer_, prompt, {&message, 1}, cache_scope);
-  }
-
   Status MeasureQuestions() {
     SEQSPLIT_ASSIGN_OR_RETURN(auto questions, ReadLabelledQuestions(options_.documents_directory));
     std::ranges::stable_sort(questions, {}, &LabelledQuestion::document_name);
@@ -112,7 +104,7 @@ class Benchmark {
           std::exchange(previous_name, question.document_name) == question.document_name;
       const auto start_time = std::chrono::steady_clock::now();
       const PromptAnalysis analysis =
-          AnalyzePrompt(*ranking_selector_, prompt, question.document_name);
+          AnalyzeQuestionPrompt(*ranking_selector_, tokenizer_, prompt, question);
       const std::chrono::duration<double, std::milli> time =
           std::chrono::steady_clock::now() - start_time;
       times_ms_[is_cached ? "cached" : "unseen"].push_back(time.count());

@@ -178,6 +178,26 @@ Result<LocatedModel> CopyOfferedModel(PeerClient& client, const NodeSettings& se
   return model;
 }
 
+// `request` asks for the offers of the sentence encoder or of a draft model.
+Status CopyAuxiliaryModel(PeerClient& client, const wire::PeerMessage& request,
+                          const fs::path& directory, const std::stop_token& stop) {
+  const bool is_encoder = request.has_encoder_offer_request();
+  Status status = MakeError(ErrorCode::kNotFound, "no peer offers a {}",
+                            is_encoder ? "sentence encoder" : "draft model");
+  // A node that has just started is still connecting to its peers.
+  const auto deadline = steady_clock::now() + std::chrono::seconds(2);
+  while (steady_clock::now() < deadline && !stop.stop_requested()) {
+    for (const PeerClient::Reply& reply : client.QueryPeers(request, kOfferPeriod, stop)) {
+      const auto& offer =
+          is_encoder ? reply.message.encoder_offer() : reply.message.draft_model_offer();
+      if (offer.files().empty()) continue;
+      status = CopyFiles(client, reply.sender, offer.files(), directory, stop);
+      if (status || status.error().code == ErrorCode::kIoFailure) return status;
+    }
+  }
+  return status;
+}
+
 }  // namespace
 
 LoadOptions BuildLoadOptions(const NodeSettings& settings, int weight_bit_count) {
@@ -241,18 +261,14 @@ Status CopyEncoderFromPeers(PeerClient& client, const fs::path& directory,
                             const std::stop_token& stop) {
   wire::PeerMessage request;
   request.set_encoder_offer_request(true);
-  Status status = MakeError(ErrorCode::kNotFound, "no peer offers a sentence encoder");
-  // A node that has just started is still connecting to its peers.
-  const auto deadline = steady_clock::now() + std::chrono::seconds(2);
-  while (steady_clock::now() < deadline && !stop.stop_requested()) {
-    for (const PeerClient::Reply& reply : client.QueryPeers(request, kOfferPeriod, stop)) {
-      if (reply.message.encoder_offer().files().empty()) continue;
-      status =
-          CopyFiles(client, reply.sender, reply.message.encoder_offer().files(), directory, stop);
-      if (status || status.error().code == ErrorCode::kIoFailure) return status;
-    }
-  }
-  return status;
+  return CopyAuxiliaryModel(client, request, directory, stop);
+}
+
+Status CopyDraftModelFromPeers(PeerClient& client, const std::string& name,
+                               const fs::path& directory, const std::stop_token& stop) {
+  wire::PeerMessage request;
+  request.set_draft_model_offer_request(name);
+  return CopyAuxiliaryModel(client, request, directory, stop);
 }
 
 }  // namespace seqsplit

@@ -38,4 +38,8 @@ Result<LocatedModel> CopyModelFromPeers(PeerClient& client, const NodeSettings& 
 Status CopyEncoderFromPeers(PeerClient& client, const std::filesystem::path& directory,
                             const std::stop_token& stop);
 
+// Likewise for the draft model that has `name` in the calibration table.
+Status CopyDraftModelFromPeers(PeerClient& client, const std::string& name,
+                               const std::filesystem::path& directory, const std::stop_token& stop);
+
 }  // namespace seqsplit

@@ -41,6 +41,8 @@ ModelServer::ModelServer(boost::asio::io_context& event_loop, PeerNetwork& netwo
       [this](const NodeId& sender, const wire::PeerMessage& message, const SharedBytes&) {
         if (message.has_model_offer_request()) SendOffer(sender);
         if (message.has_encoder_offer_request()) SendEncoderOffer(sender);
+        if (message.has_draft_model_offer_request())
+          SendDraftModelOffer(sender, message.draft_model_offer_request());
         if (message.has_model_block_request()) SendBlock(sender, message.model_block_request());
       });
 }
@@ -58,8 +60,15 @@ void ModelServer::SendEncoderOffer(const NodeId& peer) {
   network_.Send(peer, Channel::kControl, reply);
 }
 
+void ModelServer::SendDraftModelOffer(const NodeId& peer, const std::string& name) {
+  if (name != draft_model_name_) return;
+  wire::PeerMessage reply;
+  DescribeFiles(draft_model_files_, *reply.mutable_draft_model_offer()->mutable_files());
+  network_.Send(peer, Channel::kControl, reply);
+}
+
 const ModelFile* ModelServer::FindFile(const std::string& sha256) const {
-  for (const std::vector<ModelFile>* files : {&files_, &encoder_files_}) {
+  for (const std::vector<ModelFile>* files : {&files_, &encoder_files_, &draft_model_files_}) {
     const auto file = std::ranges::find(*files, sha256, &ModelFile::sha256);
     if (file != files->end()) return &*file;
   }

@@ -1,5 +1,6 @@
 #include "node/models/selector_loader.h"
 
+#include "node/models/auxiliary_model.h"
 #include "node/models/model_copier.h"
 
 namespace seqsplit {
@@ -8,26 +9,26 @@ namespace {
 Result<std::shared_ptr<Selector>> LoadSelector(PeerClient& client, const NodeSettings& settings,
                                                const EmbeddingDistributor& distribute_job,
                                                const std::stop_token& stop) {
-  LoadOptions options{.thread_count = settings.thread_count,
-                      .cache_directory = settings.cache_directory};
-  const auto load_encoder = [&](std::string_view name) {
-    return Selector::Load(
-        {.encoder_name = std::string(name), .load = options, .distribute_job = distribute_job});
+  const LoadOptions options{.thread_count = settings.thread_count,
+                            .cache_directory = settings.cache_directory,
+                            .allows_download = !settings.encoder.empty()};
+  std::shared_ptr<Selector> selector;
+  const auto load_encoder = [&](const std::string& name) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        selector,
+        Selector::Load({.encoder_name = name, .load = options, .distribute_job = distribute_job}));
+    return {};
   };
-  if (!settings.encoder.empty()) return load_encoder(settings.encoder);
-
-  options.allows_download = false;
-  const std::string copy_directory = settings.data_directory / "encoder";
-  for (const std::string_view name : {std::string_view(copy_directory), kDefaultEncoderName}) {
-    if (Result<std::shared_ptr<Selector>> selector = load_encoder(name)) return selector;
-  }
-  const Status copy_status = CopyEncoderFromPeers(client, copy_directory, stop);
-  if (copy_status) return load_encoder(copy_directory);
-  const Status download_status = DownloadDefaultEncoder(options, stop);
-  if (download_status) return load_encoder(kDefaultEncoderName);
-  return MakeError(download_status.error().code, "{}, and the download of {} failed: {}",
-                   copy_status.error().message, kDefaultEncoderName,
-                   download_status.error().message);
+  const std::filesystem::path directory = settings.data_directory / "encoder";
+  const AuxiliaryModelSources sources{
+      .hub_name = std::string(kDefaultEncoderName),
+      .copy_directory = directory,
+      .open_model = load_encoder,
+      .copy_from_peers = [&] { return CopyEncoderFromPeers(client, directory, stop); },
+      .download_model = [&] { return DownloadDefaultEncoder(options, stop); }};
+  SEQSPLIT_RETURN_IF_ERROR(settings.encoder.empty() ? OpenAuxiliaryModel(sources)
+                                                    : load_encoder(settings.encoder));
+  return selector;
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ PeerClient::PeerClient(boost::asio::io_context& event_loop, PeerNetwork& network
     : event_loop_(event_loop), network_(network) {
   network.SubscribeToMessages([this](const NodeId& sender, const wire::PeerMessage& message,
                                      const SharedBytes& attachment) {
-    if (!message.has_model_offer() && !message.has_encoder_offer() && !message.has_model_block() &&
+    if (!message.has_model_offer() && !message.has_encoder_offer() &&
+        !message.has_draft_model_offer() && !message.has_model_block() &&
         !message.has_certificate_reply() && !message.has_member_list()) {
       return;
     }

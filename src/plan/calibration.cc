@@ -95,10 +95,15 @@ std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int sli
 }
 
 int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int document_count) {
-  constexpr int64_t kMaxDocumentTokenCount = 12'000;
-  const auto capped_token_count =
-      std::min<int64_t>(prompt_token_count, document_count * kMaxDocumentTokenCount);
-  return std::lround(step.share * std::max<int64_t>(capped_token_count, step.prompt_token_count));
+  constexpr double kMaxFullShareTokenCount = 12'000;
+  constexpr double kLongDocumentShareFactor = 0.75;
+  constexpr double kMaxKeptTokenCount = 2'400;
+  const double full_share_token_count =
+      std::min<double>(prompt_token_count, document_count * kMaxFullShareTokenCount);
+  return std::lround(
+      std::max({step.share * step.prompt_token_count, step.share * full_share_token_count,
+                std::min(kLongDocumentShareFactor * step.share * prompt_token_count,
+                         document_count * kMaxKeptTokenCount)}));
 }
 
 double ComputeKeptScore(const TaskScore& task) {

@@ -110,9 +110,10 @@ bool IsLossless(const CompressionSettings& compression);
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count);
 
-// Returns step.share of `prompt_token_count`. A short prompt keeps as many tokens as were scored,
-// so the result can exceed `prompt_token_count`. A long one keeps no more than if each document had
-// 12,000 tokens (journal/passages-of-long-documents.md).
+// Returns step.share of `prompt_token_count`, with two exceptions. A short prompt keeps as many
+// tokens as were scored, which can exceed its length. Past 12,000 tokens a document, the share
+// falls by up to a quarter, and the count stops growing at 2,400 a document. See
+// journal/passages-of-long-documents.md.
 int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int document_count = 1);
 
 // Returns task.score / task.whole_document_score, capped at 1 so that a gain hides no loss.

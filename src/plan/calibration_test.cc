@@ -78,7 +78,9 @@ TEST(CalibrationTest, MeasurementNeedsEnoughSamplesAndMustKeepTheLookups) {
 TEST(CalibrationTest, SelectionKeepsAtLeastTheScoredTokensAndAGainHidesNoLoss) {
   const SelectionStep step = MakeTable().selection_steps[0];
   EXPECT_EQ(CountKeptTokens(step, 4000), 1440);
-  EXPECT_EQ(CountKeptTokens(step, 100000), 1440);
+  EXPECT_EQ(CountKeptTokens(step, 16000), 1440);
+  EXPECT_EQ(CountKeptTokens(step, 20000), 1800);
+  EXPECT_EQ(CountKeptTokens(step, 100000), 2400);
   EXPECT_EQ(CountKeptTokens(step, 30000, /*document_count=*/2), 2880);
   EXPECT_EQ(CountKeptTokens(step, 30000, /*document_count=*/3), 3600);
   EXPECT_DOUBLE_EQ(ComputeKeptScore(step.tasks[0]), 0.9);

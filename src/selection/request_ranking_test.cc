@@ -40,8 +40,11 @@ class RequestRankingTest : public ::testing::Test {
                                                 .content = document + "\n\n" + request,
                                                 .file_ranges = {{0, document.size()}}}};
     prompt_ = tokenizer_.EncodeChat(messages).value();
+    const auto classify_requests = [&](std::span<const std::string> texts) {
+      return std::vector<RequestClass>(texts.size(), {RequestScope::kPassages, kind_});
+    };
     return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
-                                    "", {.forces_passages = true});
+                                    "", {.classify_requests = classify_requests});
   }
 
   std::string SelectText(const std::string& document, const std::string& request,
@@ -55,6 +58,7 @@ class RequestRankingTest : public ::testing::Test {
   const Tokenizer tokenizer_ = Tokenizer::CreateByteTokenizer();
   const std::shared_ptr<Selector> selector_ =
       Selector::Load({.encoder_name = std::string(kRandomEncoderName)}).value();
+  RequestKind kind_ = RequestKind::kQuestion;
   std::vector<TokenId> prompt_;
 };
 
@@ -112,6 +116,22 @@ TEST_F(RequestRankingTest, WithoutAnExpanderOnlyEnglishRequestsAreSelectable) {
               Selectability::kSelectable)
         << request;
   }
+}
+
+TEST_F(RequestRankingTest, ScenarioGetsTwiceTheBudget) {
+  const std::string request = "The tenant moved in without paying the deposit. What now?";
+  EXPECT_LT(SelectText(BuildLeaseText(), request).size(), 1.2 * kTokenBudget);
+  kind_ = RequestKind::kScenario;
+  EXPECT_GT(SelectText(BuildLeaseText(), request).size(), 1.9 * kTokenBudget);
+}
+
+TEST_F(RequestRankingTest, FloorAppliesToTheTaskOfTheRequestsKind) {
+  const SelectionStep step{.tasks = {{"list", 8, 0.8, 0.4}, {"letter", 8, 0.8, 0.6}}};
+  EXPECT_TRUE(AnalyzeRequest(BuildLeaseText(), "Who pays?").IsKindAboveFloor(step, 0.85));
+  kind_ = RequestKind::kLetter;
+  const PromptAnalysis analysis = AnalyzeRequest(BuildLeaseText(), "Ask for the deposit.");
+  EXPECT_FALSE(analysis.IsKindAboveFloor(step, 0.85));
+  EXPECT_TRUE(analysis.IsKindAboveFloor(step, 0.7));
 }
 
 TEST_F(RequestRankingTest, BudgetOfALongDocumentIsCappedButHoldsALongSystemMessage) {

@@ -1,0 +1,119 @@
+"""The draft model: its way to a node without internet, its memory, and what it makes selectable."""
+
+import json
+import signal
+from pathlib import Path
+
+import pytest
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
+from local_cluster import reserve_port, run_seqsplit, wait_until
+from tiny_checkpoints import build_model
+
+from models.test_model_change import save_chat_model
+
+MODEL = "random:tiny,positions=16384"
+ENCODER_FLAGS = ("--encoder", "random:tiny")
+SUPPLY_AGREEMENT = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
+
+
+@pytest.fixture
+def table_flags(tmp_path):
+    """Returns the flags of a cluster whose table names a draft model that no hub has."""
+    task = {"task": "lookup", "question_count": 100, "whole_document_score": 1, "score": 1}
+    step = {"name": "passages", "share": 0.12, "prompt_token_count": 50000, "score": 1}
+    table = {
+        "format_version": 4,
+        "numerics_version": 2,
+        "model_hash": json.loads(run_seqsplit("model", "--model", MODEL).stdout)["model_hash"],
+        "draft_model": "example/draft",
+        "head_scores": [],
+        "ladder": [],
+        "selection_steps": [step | {"compression_name": "lossless", "tasks": [task]}],
+    }
+    (tmp_path / "table.json").write_text(json.dumps(table))
+    return ("--calibration-file", tmp_path / "table.json", "--selection-floor", 0.85)
+
+
+@pytest.fixture
+def offline_flags(table_flags, monkeypatch):
+    monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{reserve_port()}")
+    return (*table_flags, *ENCODER_FLAGS)
+
+
+@pytest.fixture
+def draft_directory(tmp_path):
+    model = build_model("llama", max_position_embeddings=8192)
+    return save_chat_model(tmp_path / "draft", model=model)
+
+
+def wait_for_draft_state(node, state):
+    """Returns the node's `draft_model`, with its `memory_budget_bytes`."""
+
+    def read_draft_model():
+        status = node.request_json("/v1/cluster")
+        [entry] = [entry for entry in status["nodes"] if entry["id"] == node.id]
+        draft_model = status["draft_model"] or {}
+        budget = {"memory_budget_bytes": entry["memory_budget_bytes"]}
+        return draft_model.get("state") == state and draft_model | budget
+
+    return wait_until(read_draft_model, 300)
+
+
+def test_draft_model_is_copied_from_a_peer_and_repaired(
+    start_cluster, offline_flags, draft_directory
+):
+    cluster = start_cluster(*offline_flags, model=MODEL, node_count=2)
+    assert "no peer offers" in wait_for_draft_state(cluster.nodes[0], "failed")["failure"]
+    assert "without the draft model" in cluster.run_command("doctor").stdout
+    body = build_chat_body(f"{SUPPLY_AGREEMENT}\n\nQuestion: Which law governs?", scope="passages")
+    assert cluster.nodes[0].request_json(CHAT_PATH, body)["seqsplit"]["read_share"] < 1
+
+    source = cluster.describe_new_node("source", *ENCODER_FLAGS, "--draft-model", draft_directory)
+    cluster.start_node(source)
+    wait_for_draft_state(source, "loaded")
+    joiner = cluster.describe_new_node("joiner", *ENCODER_FLAGS)
+    cluster.start_node(joiner)
+    wait_for_draft_state(joiner, "loaded")
+    cluster.verify_response(joiner.request_json(CHAT_PATH, body)["id"])
+
+    joiner.stop(signal.SIGINT)
+    [weights_path] = Path(joiner.data_dir).glob("draft-model/*/model.safetensors")
+    weights = weights_path.read_bytes()
+    weights_path.write_bytes(weights[:-7] + b"bit rot")
+    cluster.start_node(joiner)
+    wait_for_draft_state(joiner, "loaded")
+    assert weights_path.read_bytes() == weights
+
+
+def test_draft_model_takes_its_memory_from_a_budget_that_is_large_enough(
+    start_cluster, offline_flags, draft_directory
+):
+    cluster = start_cluster(*offline_flags, model=MODEL, node_count=2)
+
+    def start_node(node_id, draft_model, budget_mb, expected_state):
+        flags = ("--draft-model", draft_model, "--memory-budget-mb", budget_mb)
+        node = cluster.describe_new_node(node_id, *flags)
+        cluster.start_node(node)
+        return wait_for_draft_state(node, expected_state)
+
+    failed = start_node("failed", draft_directory / "missing", 512, "failed")
+    loaded = start_node("loaded", draft_directory, 512, "loaded")
+    assert failed["memory_budget_bytes"] - loaded["memory_budget_bytes"] == loaded["memory_bytes"]
+    small = start_node("small", draft_directory, 128, "insufficient_memory")
+    assert small["memory_budget_bytes"] > small["memory_bytes"] > 0
+
+
+def test_expansion_selects_the_clause_for_a_german_request(start_cluster, table_flags):
+    """The smallest model that follows the examples stands in for the shipped draft model."""
+    cluster = start_cluster(*table_flags, "--draft-model", "none", model=MODEL, node_count=2)
+    question = "Welche Versicherungen muss der Lieferant abschließen?"
+    body = build_chat_body(f"{SUPPLY_AGREEMENT}\n\nQuestion: {question}", scope="passages")
+    reply = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=400)
+    assert reply["error"]["code"] == "context_length_exceeded"
+
+    node = cluster.describe_new_node("expander", "--draft-model", "ibm-granite/granite-4.0-350m")
+    cluster.start_node(node)
+    wait_for_draft_state(node, "loaded")
+    wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"))
+    sources = node.request_json(f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}/sources")
+    assert any("additional insured" in passage["text"] for passage in sources["read_passages"])

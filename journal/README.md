@@ -63,6 +63,10 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Passages
 
 - [Ranking sentences for a question](passage-ranking.md)
+- [Ranking whole clauses](ranking-whole-clauses.md)
+- [Expanding a request with a draft model](request-expansion.md)
+- [Telling the model that it reads excerpts](telling-the-model-of-excerpts.md)
+- [Passages of long documents](passages-of-long-documents.md)
 - [Recognising requests about the whole document](whole-document-requests.md)
 - [Routing by the model's own state](request-routing.md)
 - [Scoring selection steps](scoring-selection.md)

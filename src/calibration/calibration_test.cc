@@ -160,7 +160,7 @@ TEST(LabelledQuestionsTest, MatchesWholeWordsIgnoringCaseAndSpacing) {
 }
 
 TEST(LabelledQuestionsTest, NamesTheInvalidLine) {
-  EXPECT_EQ(ReadLabelledQuestions({}).value().size(), 70);
+  EXPECT_EQ(ReadLabelledQuestions({}).value().size(), 79);
   EXPECT_THAT(ParseLabelledQuestions("\r\n{\"contract\": \"a\"}\r\n").error().message,
               testing::HasSubstr("line 2: question is missing"));
 }

@@ -243,7 +243,7 @@ def test_page_shows_what_a_selected_answer_read_and_offers_the_whole_text(page, 
     answers = page.wait_for_answers(2)
     page.browser.refresh()
     wait_until(lambda: len(page.get_texts(".checked .scope .notice")) == 2)
-    assert "12% of the text" in page.get_texts(".scope")[0]
+    assert "10% of the text" in page.get_texts(".scope")[0]
     page.find(".show-read").click()
     read_text = "".join(page.get_texts(".document-text .read"))
     assert "governed by" in " ".join(read_text.split())
@@ -261,7 +261,7 @@ def test_ask_prints_the_read_share_and_the_sources_of_each_file(cluster, tmp_pat
     notices = cluster.run_command(*ask, "--show-read", "--scope", "passages").stderr
     summary, passages = notices.split("The model read:\n")
     read_text, sources = passages.split("Sources:\n")
-    assert "read 12% of the text" in summary
+    assert "read 10% of the text" in summary
     assert "governed by" in read_text
     assert sources.startswith("- supply.txt, page 3: ")
     assert "context limit" in cluster.run_command(*ask, "--whole-document", check=False).stderr

@@ -9,13 +9,12 @@
 #include <utility>
 
 #include "selection/analyzed_prompt.h"
+#include "selection/document_sentences.h"
 #include "selection/embedding_cache.h"
 #include "selection/expansion_cache.h"
 #include "selection/prompt_layout.h"
 #include "selection/sentence_ranker.h"
-#include "selection/text_pattern.h"
 #include "selection/turn_questions.h"
-#include "tokenizer/utf8.h"
 
 namespace seqsplit {
 namespace {
@@ -25,87 +24,9 @@ constexpr std::string_view kGapMarker = " [...]\n";
 constexpr std::string_view kExcerptNote =
     "\n\n(These are only excerpts. If something is not in them, say \"not in these excerpts\", "
     "never that the document lacks it.)";
-// The sentences that start in this many bytes usually give the title, the date and the parties.
-constexpr int kOpeningByteCount = 350;
-// These bound the time and the memory of one call.
-constexpr size_t kMaxDocumentByteCount = size_t{1} << 20;
-constexpr size_t kMaxTurnCount = 64;
 // A longer prompt is embedded only once it is known to need that, which then adds a small share.
 constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
 constexpr size_t kMaxExpandedTurnCount = 4;  // Earlier turns use only cached expansions.
-
-// The sentences of a prompt's documents. The first three members have one element for each.
-struct DocumentSentences {
-  std::vector<Sentence> sentences;
-  std::vector<std::string> texts;
-  std::vector<PromptSentence> prompt_sentences;
-  std::vector<size_t> turn_end_indices;
-
-  void AppendDocument(const DecodedPrompt& prompt, const DocumentRange& document) {
-    const std::string_view text = prompt.GetText(document.range);
-    const char* counted_end = text.begin();
-    static const TextPattern kFirstLine(R"(^\s*.{0,300}\n*)");
-    const auto first_line = kFirstLine.FindFirstMatch(text);
-    const TokenRange heading{
-        document.range.begin,
-        prompt.FindPosition(first_line ? (*first_line)[0].end() : text.begin())};
-
-    int page = 1;
-    int opening_offset = 0;
-    TokenRange section_heading;
-    size_t section_start_index = sentences.size();
-    for (Sentence& sentence : SplitIntoSentences(text)) {
-      const char* begin = sentence.source.begin();
-      page += static_cast<int>(std::count(std::exchange(counted_end, begin), begin, '\f'));
-      TokenRange range = document.range;
-      if (sentence.text_offset > 0)
-        prompt_sentences.back().passage.range.end = range.begin = prompt.FindPosition(begin);
-      if (!sentence.heading_labels.empty()) {
-        section_start_index = sentences.size();
-        section_heading = sentence.heading.empty()
-                              ? TokenRange()
-                              : TokenRange{prompt.FindPosition(sentence.heading.begin()),
-                                           prompt.FindPosition(&sentence.heading.back()) + 1};
-      }
-      // The document's own opening follows the user's text.
-      if (std::cmp_less(begin - text.begin(), document.kept_front_byte_count))
-        opening_offset = sentence.text_offset;
-      const bool may_be_request =
-          std::cmp_less(text.end() - sentence.source.end(), document.kept_back_byte_count);
-      prompt_sentences.push_back(
-          {.passage = {range, ReplaceInvalidUtf8(sentence.source), page},
-           .is_always_kept =
-               sentence.text_offset < opening_offset + kOpeningByteCount || may_be_request,
-           .document_heading = heading,
-           .section_heading = section_heading,
-           .section_start_index = section_start_index});
-
-      texts.push_back(sentence.text);
-      sentences.push_back(std::move(sentence));
-    }
-  }
-};
-
-std::expected<DocumentSentences, Selectability> SplitDocuments(const DecodedPrompt& prompt,
-                                                               std::span<const UserTurn> turns) {
-  constexpr size_t kMinLanguageSampleByteCount = 2000;
-  DocumentSentences result;
-  size_t byte_count = 0;
-  for (const UserTurn& turn : turns) {
-    for (const DocumentRange& document : turn.documents) {
-      const std::string_view text = prompt.GetText(document.range);
-      byte_count += text.size();
-      if (byte_count > kMaxDocumentByteCount || turns.size() > kMaxTurnCount)
-        return std::unexpected(Selectability::kTooLarge);
-      if (text.size() >= kMinLanguageSampleByteCount && !IsEnglishProse(text))
-        return std::unexpected(Selectability::kUnfamiliarText);
-      result.AppendDocument(prompt, document);
-    }
-    result.turn_end_indices.push_back(result.sentences.size());
-  }
-  if (result.sentences.empty()) return std::unexpected(Selectability::kNoDocument);
-  return result;
-}
 
 Selectability DecideSelectability(const UserTurn& turn, const TurnQuestion& question,
                                   const RoutingOptions& routing) {

@@ -32,3 +32,12 @@ model at 12% gains 10 points overall but scores 0.851, because of one amendment 
 from the whole contract. On the 8 held-back contracts it scored 0.838; the other 8 were added after
 seeing that. The 8B at 25% went from 0.927 on three contracts to 0.962 on five. Ignoring tasks that the
 model cannot do anyway would be steadier, and was not tried.
+
+## Drafting, letters and scenarios
+
+Routing made these kinds selectable, so they became tasks: three model-written requests of each kind for each contract, scored by the facts that the text must state. They were written
+before any answer was seen. A mean over eleven tasks would hide a bad one, so the floor also applies to each of the three by itself. A step without such a task, as in an earlier table, serves every kind.
+
+CPU time allowed only the first four held-back contracts, and not the 8B's step of 25%. The other steps of the 8B went from 0.948 and 0.960 to 0.952 and 0.980, on a different sample.
+Letters are the weakest kind: they need an address and a period from distant places, and only half keep all their evidence at 8%. The 350M model's 25% fell from 0.814 to 0.701. I did not separate
+the smaller sample from the new ranking and the note.

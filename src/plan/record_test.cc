@@ -16,10 +16,10 @@ wire::ResponseHeader BuildHeader() {
   wire::ResponseHeader header;
   *header.mutable_plan() =
       EncodePlan({.model_hash = "ab",
-                  .slices = {{0, 30}},
+                  .slices = {{0, 31}},
                   .compression = {.heads = {{0, 16, 3}}, .coarse_heads = {{0, 32, 2}}}});
   header.mutable_prompt_tokens()->Resize(100, 7);
-  SetKeptRanges(header, std::vector<TokenRange>{{0, 29}}, std::vector{3}, {5, {4}});
+  SetKeptRanges(header, std::vector<TokenRange>{{0, 30}}, std::vector{3}, {5, {4}});
   return header;
 }
 

@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
 from local_cluster import reserve_port, run_seqsplit, wait_until
-from tiny_checkpoints import build_model
-
 from models.test_model_change import save_chat_model
+from tiny_checkpoints import build_model
 
 MODEL = "random:tiny,positions=16384"
 ENCODER_FLAGS = ("--encoder", "random:tiny")

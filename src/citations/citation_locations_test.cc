@@ -77,6 +77,15 @@ TEST(CitationLocationsTest, PageMatchesOnlyIfItsSubjectIsOnIt) {
        {"Copies cost $75 per page 3 times a year.", ""}});
 }
 
+TEST(CitationLocationsTest, PageFieldBelongsToItsListItem) {
+  ExpectCitations(
+      CitationKind::kPage,
+      {{"1. Quote: “The rent”\n   - **Page:** 3\n2. Amount: $4,000\n   Unit: month\n   Page: 3",
+        "-[lease 1]+[lease 3]"},
+       {"1. “The rent”\n   Page: 1\n2. “The rent”\n3. Law\n   Page: 1", "+[lease 1]-"},
+       {"Page: 2\n“The rent”\nPage: 1", "+[lease 2]-"}});
+}
+
 TEST(CitationLocationsTest, QuotedNameDoesNotReplaceTheSubjectOfAPage) {
   ExpectCitations(CitationKind::kPage,
                   {{"Section 2 of “lease” is on page 2.", "+[lease 2]"},

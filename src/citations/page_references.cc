@@ -20,6 +20,15 @@ bool AreInOneSentence(const Citation& first, const Citation& second) {
   return !kSentenceEnd.OccursIn({first.text.end() - 1, second.text.begin() + 1});
 }
 
+// Returns whether `second` is a line such as "Page: 4" in the list item or paragraph of `first`.
+bool IsPageFieldOfItem(const Citation& first, const Citation& second) {
+  static const TextPattern kItemStart(R"(\n(?: *\n|[*#]*\d+[.)] |#))");
+  static const TextPattern kLineStart(R"(\n[-* ]*\z)");
+  const std::string_view gap(first.text.end(), second.text.begin());
+  return !IsPage(first) && IsPage(second) && second.text.contains(':') &&
+         kLineStart.OccursIn(gap) && !kItemStart.OccursIn(gap);
+}
+
 // From the most specific. A name is a quoted heading, party or defined term.
 enum class SubjectKind : uint8_t { kWording, kAmount, kSection, kName, kNone };
 
@@ -94,8 +103,13 @@ std::vector<std::string_view> ListPageReferences(std::string_view text, bool is_
 void CheckPageReferences(std::span<Citation> citations,
                          const std::optional<TextLocation>& best_passage) {
   using Iterator = std::span<Citation>::iterator;
+  // If the answer starts with a page, its page fields can precede their subjects.
+  const auto are_separate = [&](const Citation& first, const Citation& second) {
+    return !AreInOneSentence(first, second) &&
+           (IsPage(citations[0]) || !IsPageFieldOfItem(first, second));
+  };
   const auto find_sentence_end = [&](Iterator begin) {
-    const auto last = std::adjacent_find(begin, citations.end(), std::not_fn(AreInOneSentence));
+    const auto last = std::adjacent_find(begin, citations.end(), are_separate);
     return last == citations.end() ? last : last + 1;
   };
   const auto first_page = std::ranges::find_if(citations, IsPage);

@@ -12,3 +12,6 @@ It still computes and stores, because a header holds its own settings.
 | One set of defaults in the catalog | An edit of the file on every machine would silently have no effect |
 
 **Test.** `test_node_with_other_local_sampling_defaults_starts_no_answer`.
+
+**A failure changed the winner.** At first only reachable nodes counted. When one of two agreeing nodes was killed, a third with other defaults and a lower ID won the tie, and the healthy node answered 503.
+Unreachable nodes now break a tie by their last reports. They do not count otherwise, because absent nodes with replaced defaults would then outvote the running ones.

@@ -10,7 +10,7 @@ inline constexpr char kDisputedDefaultsMessage[] =
 
 // The model hash omits the sampling defaults, which each gateway applies from its own files.
 // Returns whether more reachable nodes with this node's model have other defaults than have its
-// own. A tie goes to the defaults of the lowest node ID.
+// own. A tie goes to the defaults of more unreachable nodes, and then of the lowest node ID.
 bool AreSamplingDefaultsDisputed(const ClusterView& view);
 
 }  // namespace seqsplit

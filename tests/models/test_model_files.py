@@ -173,12 +173,19 @@ def test_node_with_other_local_sampling_defaults_starts_no_answer(start_cluster,
     (other_model / "generation_config.json").write_text('{"do_sample": true, "temperature": 8.0}')
     (model / "generation_config.json").write_text('{"do_sample": true, "temperature": 0.0}')
     cluster = start_cluster(node_count=2, model=model)
-    node = cluster.describe_new_node("node2", "--model", other_model)
+    node = cluster.describe_new_node("a-node", "--model", other_model)
     cluster.start_node(node, wait_until_ready=False)
     wait_until(lambda: "generation defaults" in read_model_error(node))
     error = node.request_json(CHAT_PATH, build_chat_body(), 503)["error"]
     assert "generation defaults" in error["message"]
     cluster.nodes[1].complete_chat()
+
+    # `node` has the lowest ID, and must not win the tie that a failure leaves.
+    cluster.nodes[1].stop()
+    for member in (node, cluster.nodes[0]):
+        wait_until(lambda member=member: not member.get_members()["node1"]["is_reachable"])
+    assert "generation defaults" in read_model_error(node)
+    assert not read_model_error(cluster.nodes[0])
 
 
 def read_model_error(node):

@@ -24,6 +24,14 @@ On three nodes of one busy host with `random:tiny`, the first request after a de
 
 That wait was first longer in two cases. The write did not count a store that was catching up, although it reads nothing from it, so one emptied and one hung disk of three delayed the token.
 And if the write itself found a majority's disks full, it was repeated for 3 s before those counted as failed. `RecordWriterTest` has both.
+A new person's first request, just after the fault, on five nodes of one host with `random:tiny` and a 4 s deadline (one trial each):
+
+| Three of five disks | 0.2.4 | First fix | Now |
+|---|---|---|---|
+| Full | 0.02 s | 3.06 s | 0.07 s |
+| Hang in `fsync` | 0.04 s | 503 `busy` | 503 `busy` |
+
+The second case remains. A shorter timeout would count a slow disk as failed, and so deliver records whose entry is only in memory.
 
 **Limits.** An undelivered record of a gateway that was cut off between the check of its key and that write is not covered. Nor is a generation that the whole majority lost in an unnoticed rollback.
 If a clock has ever been ahead, a trial restore's deletion covers its predecessor's records up to that time when the two are merged.

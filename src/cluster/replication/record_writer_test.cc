@@ -151,6 +151,17 @@ TEST(RecordWriterTest, FullDisksOfAMajorityDoNotDelayTheFirstTokenOfAGeneration)
   EXPECT_EQ(cluster.GetCommittedCount(0), 1);
 }
 
+TEST(RecordWriterTest, HungDisksOfAMajorityDelayAGenerationOnlyUntilTheyCountAsFailed) {
+  TestCluster cluster(5);
+  for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_stalled = true;
+  cluster.CreateRecord(0, 1);
+  cluster.RunFor(5500ms);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 1);
+  cluster.CreateRecord(1, 1);
+  cluster.RunFor(500ms);
+  EXPECT_EQ(cluster.GetCommittedCount(1), 1);
+}
+
 TEST(RecordWriterTest, FullDiskLeavesStorageDutyAndResumesIt) {
   TestCluster cluster(4);
   const std::string earlier_id = cluster.CreateClosedRecord(0, 3);

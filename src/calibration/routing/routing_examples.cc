@@ -40,6 +40,8 @@ class FoldTexts {
     for (const char* kind : {"question", "scenario", "drafting", "letter"})
       std::ranges::copy(groups_[kind], std::back_inserter(groups_["passages"]));
     std::ranges::copy(groups_["exhaustive"], std::back_inserter(groups_["whole"]));
+    for (const char* scope : {"passages", "whole"})
+      std::ranges::copy(groups_[scope], std::back_inserter(groups_["request"]));
     static const TextPattern kExplicitScope(
         R"((?i)\b(?:contract|agreement|document|all|every|each|how many)\b)");
     std::ranges::copy_if(groups_["whole"], std::back_inserter(groups_["explicit whole"]),
@@ -140,7 +142,6 @@ std::vector<RoutingExample> ListRequestExamples() {
 }
 
 std::vector<RoutingExample> ListLineExamples() {
-  constexpr int kRequestCount = 90;  // For each fold and scope.
   const Labels document = {{kDocumentHead, true}, {kRequestHead, false}};
   std::vector<RoutingExample> examples;
   for (int fold_index = 0; fold_index < kProbeFoldCount; ++fold_index) {
@@ -148,8 +149,7 @@ std::vector<RoutingExample> ListLineExamples() {
     const auto add_example = [&](std::string_view text, const Labels& labels) {
       examples.push_back({std::string(text), labels, fold_index});
     };
-    for (int index = 0; index < 2 * kRequestCount; ++index) {
-      const std::string request = texts.DrawText({index % 2 == 0 ? "passages" : "whole"});
+    for (const auto request : texts.GetGroup("request")) {
       const std::vector<std::string_view> lines = SplitIntoProbeLines(request);
       for (const std::string_view line : lines) {
         Labels labels = {{kDocumentHead, false}};

@@ -62,6 +62,9 @@ std::string_view DescribeSelectability(Selectability selectability) {
       return R"(the question may be about the whole document; name its clause, or send "scope": "passages")";
     case Selectability::kNoProbe:
       return R"(the model has no routing probe, so selection needs "scope": "passages")";
+    case Selectability::kRecordList:
+      return "a document is a list of similar records, and the request has no number of a single "
+             "one";
     case Selectability::kTooLarge:
       return "the prompt has over 1 MiB of documents or over 64 turns";
   }
@@ -162,7 +165,8 @@ std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   if (GetSelectability() != Selectability::kSelectable &&
       GetSelectability() != Selectability::kUncertainQuestion &&
       GetSelectability() != Selectability::kUncertainScope &&
-      GetSelectability() != Selectability::kNoProbe) {
+      GetSelectability() != Selectability::kNoProbe &&
+      GetSelectability() != Selectability::kRecordList) {
     return sources;
   }
   if (prompt_->searches.empty()) return sources;

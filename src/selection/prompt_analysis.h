@@ -21,6 +21,7 @@ enum class Selectability {
   kUncertainQuestion,     // The prompt has sources and repeated passages.
   kUncertainScope,        // The question may be about the whole document. The prompt has both too.
   kNoProbe,               // Nothing classifies the request. The prompt has both too.
+  kRecordList,            // The request names no single record of a list. The prompt has both too.
   kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
 };
 

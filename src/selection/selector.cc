@@ -13,6 +13,7 @@
 #include "selection/embedding_cache.h"
 #include "selection/expansion_cache.h"
 #include "selection/prompt_layout.h"
+#include "selection/routing/record_lists.h"
 #include "selection/sentence_ranker.h"
 #include "selection/turn_questions.h"
 
@@ -28,13 +29,21 @@ constexpr std::string_view kExcerptNote =
 constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
 constexpr size_t kMaxExpandedTurnCount = 4;  // Earlier turns use only cached expansions.
 
-Selectability DecideSelectability(const UserTurn& turn, const TurnQuestion& question,
-                                  const RoutingOptions& routing) {
+Selectability DecideSelectability(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
+                                  const TurnQuestion& question, const RoutingOptions& routing) {
   if (question.queries.empty()) return Selectability::kNoQuestion;
   if (routing.forces_passages) return Selectability::kSelectable;
   if (!routing.classify_requests) return Selectability::kNoProbe;
   if (question.scope == RequestScope::kWholeDocument) return Selectability::kWholeDocumentRequest;
   if (question.scope == RequestScope::kUncertain) return Selectability::kUncertainScope;
+  const UserTurn& turn = turns.back();
+  for (const UserTurn& earlier_turn : turns) {
+    for (const DocumentRange& document : earlier_turn.documents) {
+      if (routing.checks_record_lists &&
+          MayNeedEveryRecord(prompt.GetText(document.range), turn.request))
+        return Selectability::kRecordList;
+    }
+  }
   return turn.has_uncertain_question || MayInstructWholeDocumentTask(turn.system_text, routing)
              ? Selectability::kUncertainQuestion
              : Selectability::kSelectable;
@@ -111,7 +120,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
-  const Selectability selectability = DecideSelectability(turns.back(), questions.back(), routing);
+  const Selectability selectability = DecideSelectability(prompt, turns, questions.back(), routing);
   if (std::ranges::none_of(questions, is_searched)) return selectability;
 
   auto pending_headings =

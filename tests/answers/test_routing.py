@@ -71,6 +71,9 @@ def test_count_reads_every_row_and_a_lookup_does_not(cluster):
         assert "whole document" in find_obstacle(cluster, build_page_content(LEDGER, question))
     content = build_page_content(LEDGER, "What is the amount of invoice INV-1017?")
     assert find_obstacle(cluster, content) is None
+    assert find_obstacle(cluster, content, "Same for March.")
+    for request in ("What is the balance of Customer 12?", "Write a reminder email to Customer 3."):
+        assert find_obstacle(cluster, build_page_content(LEDGER, request))
 
 
 def test_continuation_inherits_the_scope_and_a_new_question_does_not(cluster):

@@ -197,7 +197,9 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
       classes[index] = ConvertRequestLogits(logits[index], probe->request_probe.threshold);
     return classes;
   };
-  return {classify_lines, classify_requests};
+  return {.classify_lines = classify_lines,
+          .classify_requests = classify_requests,
+          .checks_record_lists = true};
 }
 
 void RequestRouter::EraseScope(const std::string& cache_scope) {

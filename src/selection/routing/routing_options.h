@@ -29,6 +29,7 @@ struct RoutingOptions {
   LineClassifier classify_lines;
   RequestClassifier classify_requests;
   bool forces_passages = false;  // The caller states that passages suffice for the last request.
+  bool checks_record_lists = false;  // See MayNeedEveryRecord.
 };
 
 }  // namespace seqsplit

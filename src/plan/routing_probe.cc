@@ -1,7 +1,6 @@
 #include "plan/routing_probe.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/bytes.h"
 #include "base/integer_math.h"
@@ -36,13 +35,13 @@ nlohmann::ordered_json EncodeLinearProbe(const LinearProbe& probe) {
 ProbeHead DecodeHead(const JsonFields& fields) {
   ProbeHead head{.weight_scale = fields.Get<double>("weight_scale"),
                  .bias = fields.Get<double>("bias")};
-  const std::string bytes = DecodeHex(fields.Get<std::string>("weights")).value_or("");
-  if (bytes.empty() || bytes.size() % sizeof(int16_t) != 0) {
+  const std::optional<std::string> bytes = DecodeHex(fields.Get<std::string>("weights"));
+  if (!bytes || bytes->size() % sizeof(int16_t) != 0) {
     fields.Reject("weights", "must be little-endian 16-bit integers in hexadecimal");
     return head;
   }
-  head.weights.resize(bytes.size() / sizeof(int16_t));
-  std::memcpy(head.weights.data(), bytes.data(), bytes.size());
+  head.weights.resize(bytes->size() / sizeof(int16_t));
+  std::ranges::copy(*bytes, reinterpret_cast<char*>(head.weights.data()));
   return head;
 }
 

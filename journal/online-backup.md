@@ -40,6 +40,24 @@ It is weaker than the secret in one case: an admin with an ordinary login on a c
 libsodium's `secretstream` and Argon2id replace a construction of our own over OpenSSL, whose release 3.0 has neither. A tar or zip file would need
 another layer for encryption, and zip a directory of all entries in memory. The size field with the last-chunk flag is authenticated, so a cut between two chunks is detected too.
 
+## Checks with 200,000 records
+
+[The manual](../docs/internals/backup-archives.md#speed) has the times. Before them, 1,000 records were deleted and 5 of 40 keys revoked. A separate parser compared each header with its ID, and each record's tokens with its original's.
+
+| Run | Outcome |
+|---|---|
+| Idle, and under 25 streams | No record was missing or different, and no deleted one was present. Every response that had started before the backup was in it |
+| Restore of the second archive | The 5 keys got 401 and the others 200. Their lists had every expected record. A backup of the new cluster had the same 200,848 records, and the 1,000 markers |
+| Under 25 streams, with each of the six nodes killed and restarted in turn | The command continued through all six kills. The benchmark's own time limit ended it at 87%, after about 9 minutes. The 175,165 records up to there were complete |
+
+## The limit
+
+The answering node's event loop is saturated. In a profile, 36% of its time is in `malloc`, largely for one object for each token, and 21% in the validation of messages by reflection.
+Sending a record's tokens as opaque bytes should remove most of both. That was not built, because a nightly backup of this size already takes minutes.
+
+Eight concurrent reads were chosen by arithmetic, and no other number was measured: eight records of 30 KB fill a link of 100 Mbit/s with a round trip of 10 ms, and delay a commit's header by 20 ms.
+
 ## Wrong guesses
 
 - The first version counted only restored stores. A cluster of one machine, such as a newly restored one, never marks its store so, and could not be backed up.
+- The disks or links were expected to limit the rate. With small records on loopback, the handling of tokens does.

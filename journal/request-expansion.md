@@ -40,4 +40,4 @@ The budget was fixed at a node's start, but the cluster's table, which names the
 | Reserved at the start, by the built-in table | Ignores a cluster's own table, and wastes the memory where the download fails |
 | **Taken from the budget once the files are found and the reservations leave room** | Peers learn the new budget from the next heartbeat. The model may take a third at most |
 
-On a 16 GB machine that is a fifth of the budget, so fewer whole contracts fit. That cost decided for 4 bits.
+On a 16 GB machine that is a fifth of the budget, so fewer whole contracts fit: `max_model_len` of two such nodes is 26,688 tokens with it. That cost decided for 4 bits.

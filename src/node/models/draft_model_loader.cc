@@ -47,6 +47,12 @@ Result<DraftModelLoader::LocatedFiles> DraftModelLoader::LocateFiles(const std::
       settings_.draft_model.empty()
           ? OpenAuxiliaryModel({name, directory, open_model, copy_from_peers, download_model})
           : download_model());
+  if (located.memory_bytes > budget_bytes_ / kBudgetDivisor) {
+    spdlog::warn(
+        "the draft model is not loaded: it needs {} MB, which is over 1/{} of the memory budget of "
+        "{} MB",
+        located.memory_bytes >> 20, kBudgetDivisor, budget_bytes_ >> 20);
+  }
   return located;
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/scheduler/session_balance.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "cluster/planner/node_capacity.h"
 
@@ -78,7 +79,7 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   };
   const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   std::optional<SessionMove> move;
-  std::pair best_rank(Duration::max(), Duration::max());
+  std::tuple best_rank(Duration::max(), 0, Duration::max(), Duration::max());
   for (const auto& [source_id, source] : view.nodes) {
     const Duration source_time = PredictStepTime(planner, source, 0, 0);
     if (!is_eligible(source_id) || source_time <= kMinBalancedStepTime) continue;
@@ -95,8 +96,11 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
       const Duration target_time = PredictStepTime(planner, target, 1, token_count);
       const Duration copy_time =
           PredictCopyTime(source, target, planner.EstimateSessionBytes(token_count));
-      const std::pair rank(IsSubstantialGain(source_time, target_time) ? -source_time : copy_time,
-                           target_time);
+      const bool is_substantial = IsSubstantialGain(source_time, target_time);
+      const std::tuple rank =
+          is_substantial
+              ? std::tuple(-source_time, 0, Duration(), target_time)
+              : std::tuple(Duration(), -source.generating_session_count, copy_time, target_time);
       if (count == 0 || rank >= best_rank) continue;
       best_rank = rank;
       move = {source_id, target_id, count, count * copy_time};

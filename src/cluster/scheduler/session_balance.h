@@ -36,7 +36,7 @@ bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const Node
                       int token_count);
 
 // Considers the nodes whose decode steps threaten the stream rate. Returns the move that shortens
-// the slowest step substantially, or else the quickest one that evens out the session counts.
+// the slowest step substantially, or else the quickest one from the node with the most sessions.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
                                            const std::set<NodeId>& excluded_nodes);
 

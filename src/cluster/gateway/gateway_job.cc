@@ -163,6 +163,12 @@ std::optional<JobFailure> GatewayJob::FindStall() const {
   if (idle_time < context_.timing.lease_duration + 2 * layer_time) return std::nullopt;
   const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
   if (!bottleneck.is_link) return std::nullopt;
+  // On a slow link, one chunk can take longer than the predicted `layer_time`. A hedge then
+  // compares the remaining time with that of a restart, which a stall would force.
+  const Duration measured_layer_time = layer_history_.back().first - layer_history_.front().first;
+  if (idle_time < measured_layer_time &&
+      context_.view.ListSlowLinkNodes().contains(bottleneck.node))
+    return std::nullopt;
   return JobFailure{JobFailure::Kind::kStalled, {bottleneck.node}, "no chunk arrives"};
 }
 

@@ -366,3 +366,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A mail after a banner stayed in Base64](mail-after-a-banner.md)
 - [A deleted space gave the redline warning](deleted-space-was-a-redline.md)
 - [A node could dump core, and a converter could stop it](process-settings.md)
+- [Two faults that the scenarios' seed had hidden](scenarios-depend-on-the-seed.md)

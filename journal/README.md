@@ -69,6 +69,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Passages of long documents](passages-of-long-documents.md)
 - [Recognising requests about the whole document](whole-document-requests.md)
 - [Routing by the model's own state](request-routing.md)
+- [Routing on six machines](routing-in-the-office.md)
 - [Scoring selection steps](scoring-selection.md)
 - [Choosing how much of a contract to read](choosing-the-share.md)
 - [Embedding a document on several machines](distributed-embedding.md)

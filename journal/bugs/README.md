@@ -3,6 +3,7 @@
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
 - [A paused virtual machine answered on an expired lease](stopped-clock.md)
+- [Restores skipped inputs, and merges revived or opened records](restore-and-merge-gaps.md)
 - [A survivor undid changes that restored nodes had confirmed](survivor-undid-confirmed-changes.md)
 - [An absent node undid the joins and removals that followed a restore](absent-node-undid-membership.md)
 - [`recover` refused a lost node that had joined after the backups](recover-refused-later-member.md)

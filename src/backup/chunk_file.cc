@@ -43,6 +43,14 @@ uint32_t DecodeUint32(std::string_view bytes) {
   return value;
 }
 
+Result<bool> HasArchiveSignature(const std::filesystem::path& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const PosixFile file, PosixFile::Open(path, O_RDONLY));
+  SEQSPLIT_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
+  std::string bytes(std::min(kMagic.size(), file_size), '\0');
+  SEQSPLIT_RETURN_IF_ERROR(file.ReadAt(0, std::as_writable_bytes(std::span(bytes))));
+  return bytes == kMagic;
+}
+
 Result<std::unique_ptr<ArchiveChunkWriter>> ArchiveChunkWriter::Create(
     const std::filesystem::path& path, const std::optional<std::string>& passphrase) {
   std::error_code error;

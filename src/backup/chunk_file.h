@@ -18,6 +18,9 @@ namespace seqsplit {
 std::string EncodeUint32(uint32_t value);
 uint32_t DecodeUint32(std::string_view bytes);
 
+// True if the file starts as an archive does.
+Result<bool> HasArchiveSignature(const std::filesystem::path& path);
+
 class ArchiveChunkWriter {
  public:
   static Result<std::unique_ptr<ArchiveChunkWriter>> Create(

@@ -165,6 +165,9 @@ CommandAction DefineBackup(CLI::App& parser) {
   return [options, passphrase_option]() -> Status {
     if (options->output_path.empty() && options->verified_path.empty())
       return MakeError(ErrorCode::kInvalidArgument, "pass --output FILE or --verify FILE");
+    if (std::error_code ignored;
+        fs::equivalent(options->output_path, options->passphrase_file, ignored))
+      return MakeError(ErrorCode::kInvalidArgument, "--output would overwrite --passphrase-file");
     Passphrase passphrase;
     if (passphrase_option->count() > 0) {
       SEQSPLIT_ASSIGN_OR_RETURN(passphrase, ReadPassphraseFile(options->passphrase_file));

@@ -9,6 +9,7 @@
 #include <ranges>
 #include <set>
 
+#include "backup/chunk_file.h"
 #include "base/file.h"
 #include "base/posix_file.h"
 #include "cluster/merge/merge_rules.h"
@@ -26,24 +27,35 @@ constexpr int kBatchItemCount = 2048;
 constexpr size_t kMaxConcurrentScanCount = 3;
 constexpr std::chrono::seconds kProgressInterval(5);
 
-// Returns the directories at or under `root` that have a store's file or a node's key.
-Result<std::set<fs::path>> FindNodeDirectories(const fs::path& root) {
-  std::set<fs::path> directories;
+bool IsNodeDirectory(const fs::path& path) {
+  const auto has_file = [&](const char* name) { return PathExists(path / name); };
+  return has_file("node.key") || std::ranges::any_of(kStoreFileNames, has_file);
+}
+
+// Returns the canonical paths of the node directories and the archives at or under `root`. A
+// symbolic link is followed only if it points to one of those.
+Result<std::set<fs::path>> FindSourcePaths(const fs::path& root) {
+  std::set<fs::path> paths;
+  if (IsNodeDirectory(root)) paths.insert(root);
   std::error_code error;
   for (fs::recursive_directory_iterator entry(root, error), end; !error && entry != end;
        entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (name == "lost+found") entry.disable_recursion_pending();
-    if (name == "node.key" || std::ranges::count(kStoreFileNames, name) > 0)
-      directories.insert(entry->path().parent_path());
+    const fs::path& path = entry->path();
+    if (path.filename() == "lost+found") entry.disable_recursion_pending();
+    bool is_source = false;
+    if (entry->is_directory(error)) {
+      is_source = IsNodeDirectory(path);
+    } else if (entry->is_regular_file(error) && path.extension() != ".partial") {
+      SEQSPLIT_ASSIGN_OR_RETURN(is_source, HasArchiveSignature(path));
+    }
+    if (is_source) paths.insert(fs::canonical(path, error));
   }
   if (error) {
     return MakeError(ErrorCode::kIoFailure, "cannot list all of {}: {}", root.string(),
                      error.message());
   }
-  if (!directories.empty()) return directories;
-  return MakeError(ErrorCode::kNotFound,
-                   "{} has no records.db; name an archive file or a stopped node's data directory",
+  if (!paths.empty()) return paths;
+  return MakeError(ErrorCode::kNotFound, "{} has no records.db and no archive of `seqsplit backup`",
                    root.string());
 }
 
@@ -56,7 +68,7 @@ Result<std::set<fs::path>> ListSourcePaths(const std::vector<fs::path>& paths) {
       return MakeError(ErrorCode::kNotFound, "cannot open {}: {}", path.string(), error.message());
     std::set<fs::path> found_paths = {canonical_path};
     if (fs::is_directory(canonical_path, error)) {
-      SEQSPLIT_ASSIGN_OR_RETURN(found_paths, FindNodeDirectories(canonical_path));
+      SEQSPLIT_ASSIGN_OR_RETURN(found_paths, FindSourcePaths(canonical_path));
     }
     source_paths.merge(found_paths);
   }

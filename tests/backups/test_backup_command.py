@@ -66,6 +66,14 @@ def test_encrypted_archive_needs_its_passphrase_and_all_its_bytes(cluster, tmp_p
     assert "the passphrase is wrong" in get_error(*flags)
 
 
+def test_archive_does_not_overwrite_its_passphrase_file(cluster, tmp_path):
+    path = tmp_path / "passphrase"
+    path.write_bytes(b"a passphrase of sufficient length")
+    result = cluster.run_command("backup", "-o", path, "--passphrase-file", path, check=False)
+    assert result.returncode == 1 and "would overwrite" in result.stderr
+    assert path.read_bytes() == b"a passphrase of sufficient length"
+
+
 def test_failed_write_keeps_the_earlier_archive(cluster, tmp_path):
     path = tmp_path / "office.backup"
     cluster.run_command("backup", "--output", path)

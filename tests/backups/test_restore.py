@@ -13,12 +13,20 @@ from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, build_chat_body, remove_new_fields
-from local_cluster import BINARY_PATH, LocalCluster, open_url, run_seqsplit, wait_until
+from local_cluster import (
+    BINARY_PATH,
+    LocalCluster,
+    open_url,
+    reserve_port,
+    run_seqsplit,
+    wait_until,
+)
 from machine import parse_join_arguments
 from records.test_majority import create_key, get_storage_status, revoke_key
 
 from backups.restore_support import (
     add_vocabulary_file,
+    back_up_directories,
     copy_directories,
     create_record,
     create_records,
@@ -120,6 +128,34 @@ def test_directories_of_an_earlier_release_restore_whole(
     assert node.request_json(CHAT_PATH, body, headers=headers)["id"] == expected["ids"]["sampled"]
 
 
+@pytest.mark.parametrize("was_started", [False, True])
+def test_unfinished_upgrade_restores_the_keys_that_only_one_node_has(
+    start_cluster, tmp_path, was_started
+):
+    backup = tmp_path / "backup"
+    shutil.unpack_archive(DATA_DIRECTORY / "schema-2.tar.xz", backup)
+    expected = json.loads((backup / "expected.json").read_text())
+    key = expected["keys"]["Ana"]
+    with contextlib.closing(sqlite3.connect(backup / "node0/records.db")) as database, database:
+        key_prefix = key["id"].replace("key_", "api_key/").encode()
+        assert database.execute("DELETE FROM catalog WHERE instr(key, ?)", [key_prefix]).rowcount
+    if was_started:
+        address = f"127.0.0.1:{reserve_port()}"
+        command = [BINARY_PATH, "serve", "--node-id", "node1", "--machine-id", "node1"]
+        command += ["--data-dir", backup / "node1", "--model", "random:tiny", "--threads", "1"]
+        command += ["--http-listen", address, "--peer-listen", f"127.0.0.1:{reserve_port()}"]
+        (backup / "node1/secret").write_text("a secret of sufficient length")
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: open_url(f"http://{address}/health", None)).close()
+            finally:
+                process.send_signal(signal.SIGINT)
+    cluster = start_cluster("--restore", backup / "node0", backup / "node1", node_count=2)
+    cluster.run_command("keys", "confirm", "--all")
+    assert expected["ids"]["sampled"] in list_record_ids(cluster, key)
+    assert get_key_state(cluster, expected["keys"]["Revoked"]["api_key"]) == "invalid"
+
+
 def test_encrypted_archive_restores_only_whole_and_with_its_passphrase(start_cluster, tmp_path):
     old = start_cluster(node_count=2)
     vocabulary_name = add_vocabulary_file(old)
@@ -194,6 +230,24 @@ def test_directory_of_a_drained_node_has_every_record(start_cluster):
     new = start_cluster("--restore", drained.data_dir, name="new", node_count=2)
     assert list_record_ids(new) == response_ids
     new.nodes[0].complete_chat()
+
+
+@pytest.mark.parametrize("is_archive", [True, False], ids=["archive", "symlink"])
+def test_every_input_under_a_directory_is_restored(start_cluster, tmp_path, is_archive):
+    old = start_cluster(node_count=2)
+    deleted_id = create_record(old)
+    backup = back_up_directories(old, tmp_path / "backup")
+    delete_resource(old, f"/v1/records/{deleted_id}")
+    late_id = create_record(old)
+    if is_archive:
+        old.run_command("backup", "--output", backup / "monday")
+        (backup / "tuesday.partial").write_bytes((backup / "monday").read_bytes()[:100])
+    else:
+        (backup / "survivor").symlink_to(old.nodes[0].data_dir)
+        (backup / "cycle").symlink_to(backup)
+    stop_nodes(old)
+    new = start_cluster("--restore", backup, name="new", node_count=2)
+    assert list_record_ids(new) == {late_id}
 
 
 def flip_byte(path, offset):

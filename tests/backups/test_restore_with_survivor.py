@@ -5,6 +5,7 @@ from pathlib import Path
 
 from api_support import SLOW_MODEL
 from local_cluster import wait_until
+from operations.test_copied_stores import save_copy, switch_to_copy
 from operations.test_peer_trust import join_node, remove_node
 from records.test_majority import create_key, get_storage_status, revoke_key
 
@@ -19,6 +20,7 @@ from backups.restore_support import (
     hash_files,
     list_record_ids,
     rotate_key,
+    start_nodes,
     stop_nodes,
 )
 
@@ -193,3 +195,66 @@ def test_merge_refuses_other_clusters_and_damaged_directories(start_cluster, tmp
     old.nodes[0].request_json(
         "/v1/admin/merge", b"", 403, api_key=create_key(old.nodes[0])["api_key"]
     )
+
+
+def test_bulk_deletion_covers_an_earlier_cluster_that_no_input_knew(start_cluster, tmp_path):
+    archive = tmp_path / "archive"
+    start_cluster(node_count=2).run_command("backup", "--output", archive)
+    earlier = start_cluster("--restore", archive, name="earlier", node_count=2)
+    create_record(earlier)
+    create_record(earlier, metadata={"conversation": "supply"})
+    page_id = create_record(earlier, metadata={"conversation": "lease", "turn_index": "0"})
+    stop_nodes(earlier)
+    new = start_cluster("--restore", archive, name="new", node_count=2)
+    delete_resource(new, "/v1/records/from-programs")
+    new_id = create_record(new)
+    new.run_command("merge", earlier.directory)
+    assert list_record_ids(new) == {page_id, new_id}
+
+
+def test_key_without_a_handover_opens_no_merged_record(start_cluster, tmp_path):
+    def rotate_without_handover(cluster, key):
+        return cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
+
+    old = start_cluster(node_count=2)
+    key = create_key(old.nodes[0])
+    old.run_command("backup", "--output", tmp_path / "archive")
+    old_ids = {create_record(old, rotate_without_handover(old, key)) for _ in range(2)}
+    old_ids.add(create_record(old, rotate_key(old, key)))
+    stop_nodes(old)
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    new_key = rotate_without_handover(new, key)
+    new_id = create_record(new, new_key)
+    new.run_command("merge", old.directory)
+    assert list_record_ids(new, new_key) == {new_id}
+    delete_resource(new, "/v1/records/from-programs", new_key)
+    assert list_record_ids(new, rotate_key(new, new_key)) == old_ids
+
+
+def test_store_of_a_later_epoch_is_merged_into_its_originals(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    key = create_key(cluster.nodes[0])
+    create_record(cluster)
+
+    def move_directories():
+        stop_nodes(cluster)
+        for node in cluster.nodes:
+            save_copy(node)
+            switch_to_copy(node)
+        start_nodes(cluster)
+
+    move_directories()
+    delete_resource(cluster, "/v1/records/from-programs")
+    revoke_key(cluster.nodes[0], key)
+    response_ids = {create_record(cluster)}
+    stop_nodes(cluster)
+    for node in cluster.nodes:
+        Path(node.data_dir).rename(tmp_path / node.id)
+        Path(node.data_dir + ".original").rename(node.data_dir)
+    start_nodes(cluster)
+    response_ids.add(create_record(cluster))
+    cluster.run_command("merge", tmp_path / "node0")
+    assert get_key_state(cluster, key["api_key"]) == "invalid"
+    move_directories()  # The cluster reaches the epoch of the merged deletion.
+    response_ids.add(create_record(cluster))
+    assert list_record_ids(cluster) == response_ids

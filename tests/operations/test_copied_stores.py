@@ -121,6 +121,7 @@ def test_copy_from_before_the_joins_does_not_vote_beside_a_stale_member(start_cl
     time.sleep(6)  # Longer than a catch-up.
     for node in (first, stale):
         node.request_json(path, expected_status=503)
+        node.request_json("/v1/me", expected_status=503, api_key=key["api_key"])
     cluster.start_node(informed)
     for node in (first, stale):
         wait_for_rejection(node, key)

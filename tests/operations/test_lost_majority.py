@@ -1,5 +1,6 @@
 """A restore from the survivors' directories replaces a lost majority, whose nodes then stop."""
 
+import contextlib
 import signal
 import time
 
@@ -42,6 +43,32 @@ def test_lost_majority_stops_for_good_on_contact_and_can_be_merged(start_cluster
     for node in lost_nodes:
         result = run_seqsplit(*node.command[1:], check=False)
         assert "a restore has replaced its cluster" in result.stderr
+
+
+def test_returning_majority_accepts_no_key_that_its_successor_revoked(
+    start_cluster, create_machine
+):
+    cluster = start_cluster()
+    *lost_nodes, survivor = cluster.nodes
+    key = create_key(survivor)
+    wait_until(lambda: survivor.request_json("/v1/me", api_key=key["api_key"]))
+    survivor.stop(signal.SIGTERM)
+    run_only(cluster, [])
+    successor = create_machine("successor")
+    start_successor(successor, survivor, replaced_node=survivor)
+    run_seqsplit("keys", "revoke", key["id"], *successor.config)
+    processes = [cluster.start_node(node, wait_until_ready=False) for node in lost_nodes]
+
+    def have_all_exited():
+        for node in lost_nodes:
+            with (
+                contextlib.suppress(OSError),
+                node.open_url("/v1/me", api_key=key["api_key"]) as response,
+            ):
+                assert response.status != 200
+        return all(process.poll() == 1 for process in processes)
+
+    wait_until(have_all_exited)
 
 
 def test_restore_of_a_removed_machine_stops_only_a_node_without_a_majority(

@@ -195,3 +195,29 @@ def test_key_of_a_lost_record_gets_503_until_the_loss_is_accepted(start_cluster)
     cluster.run_command("doctor", "--accept-loss")
     reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), headers=headers)
     assert reply["id"] != lost_id
+
+
+def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluster):
+    cluster = start_cluster(node_count=6)
+    holders, others = cluster.nodes[:3], cluster.nodes[3:]
+    wait_until_restored(cluster.nodes)
+    for node in others:
+        node.stop()
+    response_ids = create_records(holders, 10)
+    for node in others:
+        shutil.copytree(node.data_dir, node.data_dir + ".backup")
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until_restored(cluster.nodes)
+    for node in holders:
+        node.stop()
+        running = [other for other in cluster.nodes if other is not node]
+        wait_until(lambda running=running: count_copies(running) == 3 * len(response_ids))
+        cluster.start_node(node)
+        wait_until(lambda: count_copies(cluster.nodes) == 3 * len(response_ids))
+    for node in cluster.nodes:
+        node.stop()
+    for node in others:
+        shutil.rmtree(node.data_dir)
+        shutil.move(node.data_dir + ".backup", node.data_dir)
+    restored = start_cluster("--restore", cluster.directory, name="restored", node_count=2)
+    assert list_record_ids(restored.nodes[0]) == response_ids

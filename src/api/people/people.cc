@@ -6,9 +6,13 @@
 #include <set>
 
 #include "cluster/current_key.h"
+#include "cluster/merge/merge_rules.h"
 
 namespace seqsplit {
 namespace {
+
+// A restore can lose rotations whose records a merge adds later, so it skips their counts.
+constexpr int kRotationCountPerRestore = 1000;
 
 std::string GetNextKeyRegistryKey(const std::string& person_id) { return "next_key/" + person_id; }
 
@@ -135,6 +139,9 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                .unix_ms = rotation.unix_ms,
                                .admin_person_id = rotation.caller.id};
   } else if (rotation.caller.id != new_key.id) {
+    const auto restore_count = static_cast<int>(read_registry(kRestoreKeyPrefix).size());
+    new_key.rotation_count =
+        std::max(new_key.rotation_count, restore_count * kRotationCountPerRestore);
     new_key.first_readable_rotation = new_key.rotation_count;
   }
   if (rotation.group) new_key.group = *rotation.group;

@@ -7,8 +7,6 @@
 namespace seqsplit {
 namespace {
 
-// Followed by a restore version in 20 decimal digits, which is also the value.
-constexpr const char* kRestoreKeyPrefix = "restore/";
 constexpr std::array kMergedKeyPrefixes = {kRestoreKeyPrefix, "api_key/",       "revoked_key/",
                                            "current_key/",    "setting/",       "measured_table/",
                                            "calibration/",    "routing_probe/", "predecessor/"};
@@ -46,6 +44,11 @@ void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
 
 }  // namespace
 
+int64_t FindRestoreVersion(const Catalog& catalog) {
+  const RegistryEntries entries = catalog.ListRegistry(kRestoreKeyPrefix);
+  return entries.empty() ? 0 : ParseLeadingInteger(entries.back().second);
+}
+
 int64_t FindRestoreVersion(std::span<const wire::CatalogEntry> entries) {
   int64_t version = 0;
   for (const wire::CatalogEntry& entry : entries) {
@@ -72,9 +75,15 @@ std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::Merg
 
 Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch,
                              const wire::MergeBatch& batch) {
-  const RegistryEntries restores = catalog.ListRegistry(kRestoreKeyPrefix);
-  const int64_t own_version = restores.empty() ? 0 : ParseLeadingInteger(restores.back().second);
-  if (std::pair(batch.restore_version(), batch.epoch()) <= std::pair(own_version, epoch)) return {};
+  const auto has_greater_offset = [&](const wire::CatalogEntry& entry) {
+    return entry.key() == "cluster/version_offset" && entry.version() > catalog.GetVersionOffset();
+  };
+  const int64_t own_version = FindRestoreVersion(catalog);
+  const bool is_later =
+      batch.restore_version() == own_version
+          ? batch.epoch() > epoch && std::ranges::any_of(batch.entries(), has_greater_offset)
+          : batch.restore_version() > own_version;
+  if (!is_later) return {};
   return MakeError(ErrorCode::kConflict,
                    "The data is from a cluster that a restore created after this one. Pass it and "
                    "a backup of this cluster to `seqsplit init --restore`.");

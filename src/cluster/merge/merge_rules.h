@@ -15,7 +15,11 @@
 
 namespace seqsplit {
 
-// Returns the greatest restore version in `entries`, or 0 if no restore created their cluster.
+// Followed by a restore version in 20 decimal digits, which is also the value.
+inline constexpr const char* kRestoreKeyPrefix = "restore/";
+
+// Both return the greatest restore version, or 0 if no restore created the cluster.
+int64_t FindRestoreVersion(const Catalog& catalog);
 int64_t FindRestoreVersion(std::span<const wire::CatalogEntry> entries);
 
 // Adds a restore version of at least `min_version` to the empty catalog of a new cluster, and makes
@@ -27,7 +31,7 @@ void AddRestoreVersion(Catalog& catalog, const ClusterClock& clock, int64_t min_
 std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::MergeBatch& batch);
 
 // Fails with kConflict if the batch's source is from a later cluster than `catalog`, or from a
-// later epoch of it, whose bulk deletions would cover future records.
+// later epoch that the `recover` command of a release up to 0.2.4 started.
 Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch, const wire::MergeBatch& batch);
 
 // Returns the entries of `batch` to merge into `catalog`: those about people, settings and records,

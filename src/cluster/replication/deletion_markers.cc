@@ -104,7 +104,8 @@ bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMeta
       return origin.history_id == history_id || record.created_unix_ms() < origin.latest_unix_ms;
     };
     return is_covered(record.generation_id()) || is_covered(history_id) ||
-           is_covered(ComputeClusterGenerationId(cluster_id, std::nullopt));
+           is_covered(ComputeClusterGenerationId(cluster_id, std::nullopt)) ||
+           is_covered(ComputeClusterGenerationId(0, std::nullopt));  // Any earlier cluster.
   }
   const wire::CatalogEntry* legacy_marker = find_marker(scope);
   return find_marker(kLegacyGenerationId + scope) != nullptr ||

@@ -4,6 +4,7 @@
 
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/listed_metadata.h"
+#include "cluster/merge/merge_rules.h"
 #include "cluster/predecessors.h"
 
 namespace seqsplit {
@@ -18,6 +19,10 @@ constexpr uint64_t kRotationMask = ~uint64_t{0} << kRotationShift;
 uint64_t EncodeRotation(int first_readable_rotation) {
   return static_cast<uint64_t>(first_readable_rotation) << kRotationShift;
 }
+
+// The generation of all records below the restore version, also those of clusters that no input of
+// the restore knew. No record with a generation ID has the cluster ID 0.
+uint64_t ComputePreRestoreGenerationId() { return ComputeClusterGenerationId(0, std::nullopt); }
 
 std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& context,
                                                  const std::string& principal,
@@ -35,9 +40,10 @@ std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& conte
     ids.push_back(ComputeClusterGenerationId(identity.cluster_id(), epoch));
   for (const auto& [cluster_id, tokens] :
        ParsePredecessorTokens(context.catalog.ListRegistry(std::string(kPredecessorKeyPrefix)))) {
-    if (cluster_id != identity.cluster_id())
+    if (cluster_id != 0 && cluster_id != identity.cluster_id())
       ids.push_back(ComputeClusterGenerationId(cluster_id, std::nullopt));
   }
+  if (FindRestoreVersion(context.catalog) > 0) ids.push_back(ComputePreRestoreGenerationId());
   return ids;
 }
 
@@ -115,7 +121,11 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
       const bool is_covered = marker != nullptr &&
                               (generation != nullptr || id == kLegacyGenerationId) &&
                               ParseMarkerOrigin(*marker).history_id == ComputeHistoryId(context);
-      if (!is_covered) *markers.Add() = BuildConversationMarker(context, key, generation);
+      if (is_covered) return;
+      wire::CatalogEntry new_marker = BuildConversationMarker(context, key, generation);
+      if (id == ComputePreRestoreGenerationId())
+        new_marker.set_setting_version_limit(FindRestoreVersion(context.catalog));
+      markers.Add(std::move(new_marker));
     };
     add_marker(0);
     if (call.includes_program_conversations) add_marker(kProgramConversationsHash);

@@ -19,8 +19,8 @@ Both turn their inputs into the same batches and apply the same [rules](../docs/
 | A restore version of about the Unix time, with earlier clusters' versions capped below it | Chosen. After the cap, the catalog's ordinary merge does the rest. Capped entries tie, which needs an already restored cluster that kept running beside its successor |
 
 "The union of deletions" was wrong as first stated. A conversation's marker covers future records, so a survivor would have deleted turns that the new cluster had confirmed. Merged markers therefore carry the cap too.
-A purge has the same conflict: a survivor that had purged the first admin would have locked out the new admin key. So a purge spares a person whom a later cluster gave a key. For anybody else it stays whole, because
-their key is gone and nobody could read or delete the spared records.
+A purge has the same conflict: a survivor that had purged the first admin would have locked out the new admin key. So a purge spares a person whose key a later cluster confirmed or changed. Sparing only those
+with a new key [lost confirmed records](bugs/restore-and-merge-gaps.md).
 
 ### Reading directories
 

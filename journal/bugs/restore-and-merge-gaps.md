@@ -7,6 +7,7 @@
 | `--restore DIRECTORY` with old node copies and a newer archive lost the later records and revived deleted ones. So did a node directory behind a symbolic link | The search found only `records.db*` and `node.key`, and followed no link | It finds archives by their signature, and follows a link that points to an input |
 | Records returned after "Delete all", when an abandoned first restore was merged into the second | The markers named the known predecessors, and no input knew that cluster | One more marker covers everything below the restore version |
 | A key without a handover opened the records of the survivor's later keys | Both clusters counted rotations from the backup's value, and a key opened every greater count | A key opens only its own value, and each restore skips 1,000 counts |
+| A survivor's purge deleted records that the new cluster had confirmed | Only a new key spared a person | Any key entry with a later cluster's version does, such as a confirmation. The purge still ends the old key and records |
 | `merge` refused a store of a later epoch, which the manual says to merge, and blamed a restore | The check predated the time limit on another epoch's markers | It refuses only an epoch whose `recover` raised the version offset |
 | `backup` overwrote its own passphrase file | No check | It refuses |
 
@@ -19,4 +20,4 @@ A missing or damaged `records.db-wal` looks like an earlier crash: 20, 25 and 27
 **What held.** Twelve seeded runs of three to five nodes took 120 backups under writes, deletions and revocations, while nodes were killed, paused and moved. Their 24 restores, and the 24 merges that followed a killed one under the same faults, lost and revived nothing that a client had seen confirmed.
 
 **Tests.** `test_every_input_under_a_directory_is_restored`, `test_bulk_deletion_covers_an_earlier_cluster_that_no_input_knew`, `test_key_without_a_handover_opens_no_merged_record`,
-`test_store_of_a_later_epoch_is_merged_into_its_originals` and `test_archive_does_not_overwrite_its_passphrase_file` in `tests/backups/`.
+`test_purge_of_a_survivor_keeps_the_records_of_the_new_cluster`, `test_store_of_a_later_epoch_is_merged_into_its_originals` and `test_archive_does_not_overwrite_its_passphrase_file` in `tests/backups/`.

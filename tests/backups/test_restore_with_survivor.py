@@ -107,6 +107,7 @@ def test_bulk_deletions_cover_earlier_clusters_and_no_later_one(start_cluster, t
             "Ann",
             "Ben",
             "Dan",
+            "Ivy",
         ]
         wait_until(lambda: get_storage_status(cluster.nodes[0])["record_count"] == 3)
 
@@ -258,3 +259,30 @@ def test_store_of_a_later_epoch_is_merged_into_its_originals(start_cluster, tmp_
     move_directories()  # The cluster reaches the epoch of the merged deletion.
     response_ids.add(create_record(cluster))
     assert list_record_ids(cluster) == response_ids
+
+
+def test_purge_of_a_survivor_keeps_the_records_of_the_new_cluster(start_cluster, tmp_path):
+    old = start_cluster(node_count=2)
+    ann, ben = (create_key(old.nodes[0], name=name) for name in ("Ann", "Ben"))
+    for key in (ann, ben):
+        create_record(old, key)
+    old.run_command("backup", "--output", tmp_path / "old-archive")
+    for key in (ann, ben):
+        delete_resource(old, f"/v1/admin/people/{key['id']}")
+    stop_nodes(old)
+    new = start_cluster("--restore", tmp_path / "old-archive", name="new", node_count=2)
+    new.run_command("keys", "confirm", "Ann")
+    new_id = create_record(new, ann)
+    new.run_command("backup", "--output", tmp_path / "archive")
+    for _ in range(2):
+        new.run_command("merge", old.directory)
+    last = start_cluster(
+        "--restore", tmp_path / "archive", old.directory, name="last", node_count=2
+    )
+    for cluster in (new, last):
+        assert [get_key_state(cluster, key["api_key"]) for key in (ann, ben)] == ["invalid"] * 2
+        assert "Ben" not in cluster.run_command("people", "list").stdout
+        body = {"hand_over_records": True, "expected_rotation_count": 0}
+        new_key = cluster.nodes[0].request_json(f"/v1/admin/keys/{ann['id']}/rotate", body)
+        assert list_record_ids(cluster, new_key) == {new_id}
+        wait_until(lambda node=cluster.nodes[0]: get_storage_status(node)["record_count"] == 1)

@@ -45,17 +45,15 @@ Status CheckCommonKey(const Catalog& catalog, const Catalog::Entries& entries) {
                    "The data is from an unrelated cluster: the two have no API key in common.");
 }
 
-// Returns the IDs of the people of `held_keys` who have a key that `entries` lack.
-std::set<std::string> ListPeopleWithOtherKeys(const std::vector<Principal>& held_keys,
-                                              const Catalog::Entries& entries) {
-  std::set<std::string> key_ids;
-  for (const wire::CatalogEntry& entry : entries) {
-    if (IsApiKeyEntry(entry))
-      key_ids.insert(GetApiKeyId(entry.key().substr(kApiKeyRegistryPrefix.size())));
-  }
+// Returns the IDs of the people whose key a cluster after `version_limit` has confirmed, replaced
+// or revoked. Only they can have records of such a cluster.
+std::set<std::string> ListPeopleOfLaterClusters(const Catalog& catalog,
+                                                const std::vector<Principal>& held_keys,
+                                                std::optional<int64_t> version_limit) {
   std::set<std::string> person_ids;
   for (const Principal& key : held_keys) {
-    if (!key_ids.contains(key.key_id)) person_ids.insert(key.id);
+    if (version_limit && catalog.Find(kRegistry, key.registry_key)->version() >= *version_limit)
+      person_ids.insert(key.id);
   }
   return person_ids;
 }
@@ -74,11 +72,15 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
   if (std::ranges::none_of(selected, IsApiKeyEntry)) return selected;
   SEQSPLIT_RETURN_IF_ERROR(CheckCommonKey(catalog, selected));
   const std::vector<Principal> held_keys = ListKeys(catalog);
-  const std::set<std::string> retained_people = ListPeopleWithOtherKeys(held_keys, selected);
   const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch);
+  const std::set<std::string> retained_people =
+      ListPeopleOfLaterClusters(catalog, held_keys, version_limit);
 
   std::set<std::string> purged_people;
+  std::set<std::string> erased_registry_keys;
   for (wire::CatalogEntry& entry : selected) {
+    if (entry.kind() == kRegistry && entry.value().empty())
+      erased_registry_keys.insert(entry.key());
     if (entry.kind() != wire::CatalogEntry::PURGE) continue;
     if (!version_limit || !retained_people.contains(entry.key())) {
       purged_people.insert(entry.key());
@@ -94,8 +96,15 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
   };
 
   Catalog::Entries entries;
-  for (const Principal& key : held_keys) {
-    if (is_purged(key)) AppendKeyErasure(catalog, key, entries);
+  for (Principal key : held_keys) {
+    const std::string revoked_key = GetRevokedRegistryKey(key);
+    if (is_purged(key)) {
+      AppendKeyErasure(catalog, key, entries);
+    } else if (retained_people.contains(key.id) && erased_registry_keys.contains(revoked_key)) {
+      // The purge ends the key. This entry keeps the person, who owns the remaining records.
+      key.is_disabled = false;
+      entries.Add(catalog.BuildEntry(kRegistry, revoked_key, FormatPrincipalJson(key).dump()));
+    }
   }
   for (wire::CatalogEntry& entry : selected) {
     std::optional<Principal> key = ParseKey(entry);

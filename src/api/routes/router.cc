@@ -265,7 +265,9 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
     max_body_bytes = route.max_body_bytes != 0 ? route.max_body_bytes
                                                : services_.settings.limits.max_json_body_bytes;
   }
-  const bool delays_drain = route.access == Access::kUser && route.method == "POST";
+  // Lists and status routes are polled, so they would keep a node draining.
+  const bool delays_drain =
+      route.access == Access::kUser && (route.method == "POST" || !context.id.empty());
   if (delays_drain) context.open_request_token = services_.open_request_token;
   context.accepts_flex = route.accepts_flex;
   const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);

@@ -368,3 +368,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A deleted space gave the redline warning](deleted-space-was-a-redline.md)
 - [A node could dump core, and a converter could stop it](process-settings.md)
 - [Two faults that the scenarios' seed had hidden](scenarios-depend-on-the-seed.md)
+- [The PDF reader's threads raced at their start](pdf-reader-threads-raced.md)

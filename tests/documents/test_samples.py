@@ -1,6 +1,7 @@
 """Checks that the sample questions agree with the sample contracts."""
 
 import json
+import re
 from pathlib import Path
 
 SAMPLES_DIRECTORY = Path(__file__).parents[2] / "samples"
@@ -23,5 +24,9 @@ def test_hard_questions_quote_their_contract_and_have_their_answers_in_the_evide
         for passage in [*question["evidence"], question.get("insert_after", "")]:
             assert passage in contract
         evidence = " ".join([*question["evidence"], question.get("insert_text", "")])
+        if question.get("kind") == "drafting":
+            # These requests halve or double a number of the evidence.
+            numbers = [int(text.replace(",", "")) for text in re.findall(r"\d[\d,]*", evidence)]
+            evidence += "".join(f" {number // 2:,} {number * 2:,}" for number in numbers)
         for answers in question.get("answer_groups", []):
             assert any(answer in evidence for answer in answers), question["id"]

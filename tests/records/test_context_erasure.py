@@ -148,10 +148,10 @@ def test_abandoned_unstored_request_keeps_no_context_or_embeddings(start_cluster
     flags = ("--memory-budget-mb", 3072, "--encoder", "random:tiny")
     cluster = start_cluster(*flags, model=SLOW_MODEL, node_count=2)
     node = cluster.nodes[0]
-    content = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:5000] + "\n\nQuestion: Rent?"
+    content = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:9000] + "\n\nQuestion: Rent?"
     # With more than the default deadline, the prefill is completed without its client.
     body = build_chat_body(content, 1, store=False, deadline_ms=600_000, repeat_passages=True)
-    abandon_request(node, body)
+    abandon_request(node, body | {"scope": "passages"})
     assert sum_status_field([node], "embedding_cache_bytes") > 0
     wait_until(
         lambda: not any(r["is_active"] for r in node.request_json("/v1/cluster")["requests"]), 120

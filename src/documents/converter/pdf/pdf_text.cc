@@ -60,6 +60,9 @@ class PageReader {
     mallopt(M_MMAP_THRESHOLD, 32 << 20);
     mallopt(M_TRIM_THRESHOLD, 64 << 20);
     for (Worker& worker : workers_) worker.pdf = OpenPdf(bytes);
+    // The first GfxState initializes the static GfxState::sRGBProfile without a lock.
+    const PDFRectangle page_box(0, 0, 1, 1);
+    const GfxState first_state(kPointsPerInch, kPointsPerInch, &page_box, 0, false);
     for (int number = 1; number <= std::ssize(workers_); ++number) StartPage(number);
   }
 

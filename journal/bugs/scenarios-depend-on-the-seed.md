@@ -8,7 +8,8 @@ reproduced these traces only 1 to 20 times, and missed the limit of `laptop` 11 
 |---|---|---|
 | `laptop`: no session moved | The scheduler chose the source by copy time alone. It advised a node whose three sessions had all just moved, again and again, beside one with four | The node with the most sessions comes first. Failures fell from 15 to 8 of 20 seeds |
 | `falling_link`: a request had no token after 86 s | Each chunk took 8 s at 20 Mbit/s. The last layer has few operations, so its stall timeout was 3 s, and a prefill at 39 of 40 layers was discarded | On a slow link, a stall must also outlast the previous layer's measured time. The first token came after 61 s |
-| Five others | Another order or number of plans and jobs. Their limits held, and their clients' events are unchanged | The traces were recorded again. No command, limit or seed changed |
+| `drain_without_standby` | Its rebuild now recomputes a part of the prompt, which a review found to drop the other path | Recorded again. `drain_with_cached_prompt`, whose traffic was chosen to reach that path, has the former trace |
+| Four others | Another order or number of plans and jobs. Their limits held, and their clients' events are unchanged | The traces were recorded again. No command, limit or seed changed |
 
 **Open.** `laptop` still misses its 5 s with 8 of 20 seeds; the scheduler does not learn that an owner has no movable session. In `falling_link`, another transfer
 sent 120 chunks over the slow link while the prefill sent 4. A generator for each link and purpose would keep traces stable when a message is added.

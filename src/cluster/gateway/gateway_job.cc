@@ -165,7 +165,8 @@ std::optional<JobFailure> GatewayJob::FindStall() const {
   if (!bottleneck.is_link) return std::nullopt;
   // On a slow link, one chunk can take longer than the predicted `layer_time`. A hedge then
   // compares the remaining time with that of a restart, which a stall would force.
-  const Duration measured_layer_time = layer_history_.back().first - layer_history_.front().first;
+  const Duration measured_layer_time =
+      layer_history_.back().first - std::max(layer_history_.front().first, last_queued_time_);
   if (idle_time < measured_layer_time &&
       context_.view.ListSlowLinkNodes().contains(bottleneck.node))
     return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/link_times.h"
 #include "cluster/types.h"
 #include "plan/context.h"
 
@@ -47,6 +48,8 @@ struct PlacedTask {
 // Which node computes what. Tasks are ordered by position; the last one generates, on the owner.
 struct Placement {
   std::vector<PlacedTask> tasks;
+  // How long its transfers occupy each zone's capacity, and the link of each holder of an input.
+  LinkTimes link_busy_times;
   // The node with the memory for a standby that can copy the owner's spans soonest, which the owner
   // prefers. Empty if there is none.
   NodeId standby;

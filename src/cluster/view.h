@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/link_times.h"
 #include "cluster/types.h"
 
 namespace seqsplit {
@@ -31,6 +32,26 @@ struct SessionMemory {
     for (const auto& [owner, bytes] : takeover_bytes) max_bytes = std::max(max_bytes, bytes);
     return max_bytes;
   }
+};
+
+// A set of nodes behind one shared capacity.
+struct Zone {
+  std::string name;  // Empty for none.
+  double bits_per_second = 0;
+
+  bool operator==(const Zone&) const = default;
+};
+
+// Where a node is in the network.
+struct NodeTopology {
+  // A half-duplex medium, such as a Wi-Fi channel. It carries all that its nodes send or receive.
+  Zone channel;
+  // A floor or a building. Its full-duplex uplink carries what its nodes exchange with others.
+  Zone site;
+  bool accepts_connections = true;  // False behind NAT or a firewall.
+  std::set<NodeId> unreachable_peers;
+
+  bool operator==(const NodeTopology&) const = default;
 };
 
 // What one node knows about a member, from its heartbeats. Soft state.
@@ -59,6 +80,7 @@ struct NodeView {
   double receive_bits_per_second = 0;
   Duration round_trip_time{0};
   Duration min_round_trip_time{0};  // Of the same samples.
+  NodeTopology topology;
 
   // Its reservations.
   Duration prefill_backlog{0};  // Until its granted prefills that have a deadline are complete.
@@ -76,6 +98,18 @@ struct ClusterView {
   NodeId self;
   NodeId scheduler;                  // The first eligible node that its peers can reach.
   std::map<NodeId, NodeView> nodes;  // Every member that was not removed, reachable or not.
+  // The transfers that precede a new request's. Only the scheduler knows them.
+  LinkTimes link_backlogs;
+
+  // Returns whether two members can exchange messages with each other.
+  bool CanConnect(const NodeId& first, const NodeId& second) const {
+    const NodeTopology& first_topology = nodes.at(first).topology;
+    const NodeTopology& second_topology = nodes.at(second).topology;
+    return first == second ||
+           ((first_topology.accepts_connections || second_topology.accepts_connections) &&
+            !first_topology.unreachable_peers.contains(second) &&
+            !second_topology.unreachable_peers.contains(first));
+  }
 
   bool IsReachable(const NodeId& node) const {
     const auto found = nodes.find(node);

@@ -7,22 +7,34 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <random>
 #include <string>
 #include <utility>
 
 #include "cluster/types.h"
+#include "simulator/random_stream.h"
 
 namespace seqsplit::simulator {
 
 using Action = std::move_only_function<void()>;
 using Counters = std::map<std::string, int64_t, std::less<>>;
 
-// The time, the randomness and the results of one simulation. Not thread-safe.
-class Environment {
+enum class RandomPurpose : uint8_t {
+  kProcessStart,
+  kMessage,
+  kConnection,
+  kRefusal,
+  kDiskSync,
+  kSpanFile,
+  kPrefillLayer,
+  kDecodeStep,
+};
+
+// The time, the randomness and the results of one simulation. Not thread-safe. The inherited stream
+// is for the profile, the workload and the faults: what the nodes do must not draw from it.
+class Environment : public RandomStream {
  public:
   Environment(uint64_t seed, bool is_verbose)
-      : seed_(seed), random_(seed), is_verbose_(is_verbose) {}
+      : RandomStream({seed}), seed_(seed), is_verbose_(is_verbose) {}
 
   uint64_t GetSeed() const { return seed_; }
 
@@ -45,17 +57,20 @@ class Environment {
     if (!violation_) time_ = end_time;
   }
 
-  // The standard distributions differ between libraries, so these use the generator directly.
-  uint64_t DrawBits() { return random_(); }
-  int DrawInteger(int min, int max) { return min + static_cast<int>(random_() % (max - min + 1)); }
-  bool DrawPercent(int percent) { return DrawInteger(0, 99) < percent; }
-  Duration DrawDuration(Duration min, Duration max) {
-    return min + Duration(random_() % ((max - min).count() + 1));
+  template <typename... Keys>
+  RandomStream CreateStream(RandomPurpose purpose, Keys... keys) const {
+    return RandomStream({seed_, static_cast<uint64_t>(purpose), static_cast<uint64_t>(keys)...});
   }
-  template <typename Range>
-  auto DrawElement(const Range& range) {
-    return *std::next(range.begin(), DrawInteger(0, static_cast<int>(range.size()) - 1));
+
+  // The result depends only on the seed, the arguments and the current latency interval, so an
+  // additional message or disk write changes no other latency.
+  template <typename... Keys>
+  Duration DrawLatency(Duration min, Duration max, RandomPurpose purpose, Keys... keys) const {
+    return CreateStream(purpose, keys..., time_ / latency_interval_).DrawDuration(min, max);
   }
+
+  // With a long `interval`, an event that moves by milliseconds usually keeps its latency.
+  void SetLatencyInterval(Duration interval) { latency_interval_ = interval; }
 
   // Records that a branch of interest was reached.
   void Count(std::string_view name) {
@@ -87,7 +102,7 @@ class Environment {
   double GetSeconds() const { return std::chrono::duration<double>(time_).count(); }
 
   uint64_t seed_;
-  std::mt19937_64 random_;
+  Duration latency_interval_{1};
   bool is_verbose_;
   Duration time_{0};
   std::multimap<Duration, Action> actions_;

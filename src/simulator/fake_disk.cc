@@ -23,7 +23,7 @@ StoreSnapshot FakeDisk::LoadSnapshot() {
 }
 
 std::unique_ptr<FakeDisk> FakeDisk::CreateBackup() {
-  auto backup = std::make_unique<FakeDisk>(environment_);
+  auto backup = std::make_unique<FakeDisk>(environment_, node_index_);
   backup->store_ = store_->CopyToMemory().value();
   backup->written_counts_ = written_counts_;
   backup->span_store_.CopyFiles(span_store_);
@@ -49,8 +49,8 @@ void FakeDisk::SetFull(bool is_full) {
 
 void FakeDisk::StartSync() {
   is_syncing_ = true;
-  const Duration sync_time =
-      is_slow_ ? environment_.DrawDuration(50ms, 900ms) : environment_.DrawDuration(500us, 12ms);
+  const Duration sync_time = environment_.DrawLatency(
+      is_slow_ ? 50ms : 500us, is_slow_ ? 900ms : 12ms, RandomPurpose::kDiskSync, node_index_);
   process_->Schedule(sync_time, [this, batch = std::exchange(queue_, {})] {
     // A crash between the sync and its events leaves writes that no node knows of.
     process_->Schedule(100us, [this, events = ExecuteBatch(batch)]() mutable {

@@ -19,7 +19,8 @@ class FakeDisk {
   using EventHandler = std::function<void(StoreEvent)>;
   using TokenCounts = std::map<std::string, int>;
 
-  explicit FakeDisk(Environment& environment) : environment_(environment) {}
+  FakeDisk(Environment& environment, int node_index)
+      : environment_(environment), node_index_(node_index) {}
 
   // Drops the previous process's queue and returns what a new process finds.
   StoreSnapshot Attach(Process& process, EventHandler handler);
@@ -48,6 +49,7 @@ class FakeDisk {
   std::vector<StoreEvent> ExecuteBatch(const std::vector<StoreCommand>& batch);
 
   Environment& environment_;
+  int node_index_;
   std::unique_ptr<RecordStore> store_ = RecordStore::OpenInMemory();
   FakeSpanStore span_store_{environment_};
   Process* process_ = nullptr;

@@ -14,10 +14,11 @@ constexpr Duration kEventDelay = std::chrono::microseconds(50);
 
 }  // namespace
 
-FakeExecutor::FakeExecutor(Environment& environment, Process& process, NodeView hardware,
-                           std::string_view model_hash, EventHandler handler)
+FakeExecutor::FakeExecutor(Environment& environment, Process& process, int node_index,
+                           NodeView hardware, std::string_view model_hash, EventHandler handler)
     : environment_(environment),
       process_(process),
+      node_index_(node_index),
       hardware_(std::move(hardware)),
       handler_(std::move(handler)),
       planner_(GetFakeModel(model_hash)) {}
@@ -133,7 +134,8 @@ void FakeExecutor::StartLayer() {
       planner_.CountOperations(next->GetPlan(), range) *
       planner_.ComputeOperationShares(next->GetPlan(), range).GetLayerShare(next->GetLayer()) /
       hardware_.operations_per_second;
-  const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)));
+  const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)),
+                                  RandomPurpose::kPrefillLayer, range.begin, next->GetLayer());
   is_running_layer_ = true;
   has_urgent_prefill_ =
       range.GetLength() < kLongPrefillRowCount ||
@@ -165,7 +167,8 @@ void FakeExecutor::StartDecodeStep() {
   if (batch.empty()) return;
   const int session_count = static_cast<int>(batch.size());
   const Duration time =
-      ScaleTime(planner_.PredictDecodeStepTime(hardware_, session_count, context_token_count));
+      ScaleTime(planner_.PredictDecodeStepTime(hardware_, session_count, context_token_count),
+                RandomPurpose::kDecodeStep, decode_step_count_++);
   is_running_decode_step_ = true;
   step_seconds_ = ConvertToSeconds(time);
   const double interval_seconds =
@@ -198,9 +201,11 @@ void FakeExecutor::Emit(std::vector<ExecutorEvent> events) {
   });
 }
 
-Duration FakeExecutor::ScaleTime(Duration time) {
-  return std::chrono::duration_cast<Duration>(
-      environment_.DrawDuration(time * 9 / 10, time * 12 / 10) / cpu_share_);
+Duration FakeExecutor::ScaleTime(Duration time, RandomPurpose purpose, int position,
+                                 int layer) const {
+  RandomStream stream = environment_.CreateStream(purpose, node_index_, position, layer);
+  return std::chrono::duration_cast<Duration>(stream.DrawDuration(time * 9 / 10, time * 12 / 10) /
+                                              cpu_share_);
 }
 
 }  // namespace seqsplit::simulator

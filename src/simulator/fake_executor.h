@@ -17,7 +17,7 @@ class FakeExecutor {
  public:
   using EventHandler = std::function<void(ExecutorEvent)>;
 
-  FakeExecutor(Environment& environment, Process& process, NodeView hardware,
+  FakeExecutor(Environment& environment, Process& process, int node_index, NodeView hardware,
                std::string_view model_hash, EventHandler handler);
 
   void Submit(ExecutorCommand command);
@@ -41,14 +41,16 @@ class FakeExecutor {
   void StartLayer();
   void StartDecodeStep();
   void Emit(std::vector<ExecutorEvent> events);
-  Duration ScaleTime(Duration time);
+  Duration ScaleTime(Duration time, RandomPurpose purpose, int position, int layer = 0) const;
 
   Environment& environment_;
   Process& process_;
+  int node_index_;
   NodeView hardware_;
   EventHandler handler_;
   Planner planner_;
   double cpu_share_ = 1;
+  int decode_step_count_ = 0;
   std::map<TaskId, FakeTask> tasks_;
   std::set<TaskId> paused_task_ids_;
   std::map<TaskId, ImportedContext> head_servers_;

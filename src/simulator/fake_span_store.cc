@@ -53,7 +53,8 @@ void FakeSpanStore::DamageFiles(int percent) {
 
 Duration FakeSpanStore::ComputeTransferTime(int64_t byte_count, double bytes_per_second) {
   return ConvertToDuration(static_cast<double>(byte_count) / bytes_per_second) +
-         (is_slow_ ? environment_.DrawDuration(50ms, 900ms) : Duration(200us));
+         (is_slow_ ? environment_.DrawLatency(50ms, 900ms, RandomPurpose::kSpanFile, byte_count)
+                   : Duration(200us));
 }
 
 void FakeSpanStore::Submit(SpanFileCommand command) {

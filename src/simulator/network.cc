@@ -19,6 +19,11 @@ std::string DescribeMessage(wire::SessionMessage message) {
   return message.ShortDebugString();
 }
 
+int GetMessageKind(const wire::Envelope& envelope) {
+  return (envelope.body_case() << 16) | (envelope.session().body_case() << 8) |
+         envelope.replication().body_case();
+}
+
 }  // namespace
 
 Network::Network(Environment& environment, int node_count, int attachment_scale,
@@ -95,8 +100,10 @@ void Network::Propagate(Packet packet, Duration delay) {
   const Duration now = environment_.GetTime();
   Duration& arrival_time = GetDirection(packet.sender, packet.receiver)
                                .last_arrival_times[static_cast<int>(packet.message.lane)];
-  arrival_time = std::max(
-      arrival_time, now + delay + kPropagationDelay + environment_.DrawDuration(0us, max_jitter));
+  const Duration jitter =
+      environment_.DrawLatency(0us, max_jitter, RandomPurpose::kMessage, packet.sender,
+                               packet.receiver, GetMessageKind(packet.message.envelope));
+  arrival_time = std::max(arrival_time, now + delay + kPropagationDelay + jitter);
   environment_.Schedule(arrival_time - now, [this, packet = std::move(packet)]() mutable {
     Deliver(std::move(packet));
   });
@@ -129,7 +136,8 @@ void Network::StopNode(int node, bool is_silent) {
     const bool is_noticed = !is_silent && peer != node && GetDirection(node, peer).block_count == 0;
     Disconnect(node, peer);
     if (!is_noticed) continue;
-    environment_.Schedule(environment_.DrawDuration(1ms, 50ms), [this, node, peer] {
+    const Duration delay = environment_.DrawLatency(1ms, 50ms, RandomPurpose::kRefusal, node, peer);
+    environment_.Schedule(delay, [this, node, peer] {
       if (!hosts_[node].is_running) handler_(peer, MembershipInput(PeerRefused{GetNodeId(node)}));
     });
   }
@@ -153,7 +161,9 @@ void Network::Disconnect(int first, int second) {
 
 void Network::ScheduleConnection(int first, int second) {
   const uint64_t generation = GetDirection(first, second).generation;
-  environment_.Schedule(environment_.DrawDuration(1ms, kMaxConnectionTime), [=, this] {
+  const Duration delay =
+      environment_.DrawLatency(1ms, kMaxConnectionTime, RandomPurpose::kConnection, first, second);
+  environment_.Schedule(delay, [=, this] {
     Direction& forward = GetDirection(first, second);
     Direction& backward = GetDirection(second, first);
     if (forward.generation != generation) return;

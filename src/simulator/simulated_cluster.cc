@@ -25,7 +25,7 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
   for (int index = 0; index < CountNodes(); ++index) {
     nodes_[index].hardware = profile_.nodes[index].hardware;
     nodes_[index].ordinary_link = profile_.nodes[index].link;
-    nodes_[index].disk = std::make_unique<FakeDisk>(environment_);
+    nodes_[index].disk = std::make_unique<FakeDisk>(environment_, index);
     network_.SetLink(index, nodes_[index].ordinary_link);
   }
   const SimulatedNode& founder = nodes_[profile_.founder_index];
@@ -34,10 +34,9 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
   for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
 }
 
-CoreSettings SimulatedCluster::BuildSettings(int index) {
+CoreSettings SimulatedCluster::BuildSettings(int index, uint64_t random_seed) {
   const SimulatedNode& node = nodes_[index];
-  CoreSettings settings{.planner = GetFakeModel(profile_.model_hash),
-                        .random_seed = environment_.DrawBits()};
+  CoreSettings settings{.planner = GetFakeModel(profile_.model_hash), .random_seed = random_seed};
   settings.balancing = profile_.balancing;
   settings.timing = profile_.timing;
   settings.min_saving_benefit = profile_.min_saving_benefit;
@@ -62,12 +61,14 @@ void SimulatedCluster::Start(int index) {
   SimulatedNode& node = nodes_[index];
   if (!node.hardware.stores_records) ReplaceDisk(index);
   node.has_joined = true;
-  node.incarnation = environment_.DrawBits() | 1;
-  node.monotonic_clock_offset = environment_.DrawDuration(0s, 100h);
+  RandomStream stream =
+      environment_.CreateStream(RandomPurpose::kProcessStart, index, node.start_count++);
+  node.incarnation = stream.DrawBits() | 1;
+  node.monotonic_clock_offset = stream.DrawDuration(0s, 100h);
   node.active_time = environment_.GetTime();
   node.process = std::make_unique<Process>(environment_);
   node.executor = std::make_unique<FakeExecutor>(
-      environment_, *node.process, node.hardware, profile_.model_hash,
+      environment_, *node.process, index, node.hardware, profile_.model_hash,
       [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
   StoreSnapshot snapshot = node.disk->Attach(*node.process, [this, index](StoreEvent event) {
     // The summary of a key's vote is released too, but its store never had a copy.
@@ -75,8 +76,8 @@ void SimulatedCluster::Start(int index) {
       CheckRelease(index, *event.summary);
     HandleInput(index, std::move(event));
   });
-  node.core = std::make_unique<NodeCore>(BuildSettings(index), std::move(snapshot),
-                                         GetMonotonicTime(index));
+  node.core = std::make_unique<NodeCore>(BuildSettings(index, stream.DrawBits()),
+                                         std::move(snapshot), GetMonotonicTime(index));
   network_.StartNode(index);
   if (node.hardware.stores_records) {
     const auto handle_event = [this, index](SpanFileEvent event) {
@@ -84,7 +85,7 @@ void SimulatedCluster::Start(int index) {
     };
     handle_event(node.disk->GetSpanStore().Attach(*node.process, handle_event));
   }
-  node.process->Schedule(environment_.DrawDuration(0us, kTickInterval),
+  node.process->Schedule(stream.DrawDuration(0us, kTickInterval),
                          [this, index] { RunTick(index); });
   activation_handler_(index);
 }
@@ -117,7 +118,7 @@ void SimulatedCluster::Resume(int index) {
 
 void SimulatedCluster::ReplaceDisk(int index) {
   environment_.Log("n{} gets an empty disk", index);
-  RestoreDisk(index, std::make_unique<FakeDisk>(environment_), {});
+  RestoreDisk(index, std::make_unique<FakeDisk>(environment_, index), {});
 }
 
 void SimulatedCluster::RestoreDisk(int index, std::unique_ptr<FakeDisk> backup,
@@ -191,7 +192,7 @@ void SimulatedCluster::ApplyRejoinRequest(int index) {
   if (request->sets_store_aside) {
     environment_.Count(request->is_store_corrupt ? "disk: corrupt store set aside"
                                                  : "disk: copied store set aside");
-    RestoreDisk(index, std::make_unique<FakeDisk>(environment_), node.stored_members);
+    RestoreDisk(index, std::make_unique<FakeDisk>(environment_, index), node.stored_members);
     node.disk->SaveState(BuildRejoiningState(request->identity));
   }
   Start(index);

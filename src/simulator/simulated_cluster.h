@@ -30,6 +30,7 @@ struct SimulatedNode {
   Duration monotonic_clock_offset{0};
   int64_t wall_clock_offset_ms = 0;
   bool has_joined = false;
+  int start_count = 0;
 
   std::unique_ptr<FakeDisk> disk;
   std::vector<wire::Member> stored_members;
@@ -102,7 +103,7 @@ class SimulatedCluster {
     CallHandler handler;
   };
 
-  CoreSettings BuildSettings(int index);
+  CoreSettings BuildSettings(int index, uint64_t random_seed);
   Instant GetMonotonicTime(int index) const;
   void RunTick(int index);
   void ApplyRejoinRequest(int index);

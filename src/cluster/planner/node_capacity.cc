@@ -219,6 +219,9 @@ std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
     NodeCapacity& capacity =
         nodes.emplace_back(DescribeNode(node, decode_model, context_token_count, is_urgent));
     capacity.id = &id;
+    if (const auto backlog = view.link_backlogs.find({LinkId::Kind::kNodeOutbound, id});
+        backlog != view.link_backlogs.end())
+      capacity.send_start_seconds = ConvertToSeconds(backlog->second);
     capacity.accepts_tasks = node.AcceptsTasks() && !excluded_nodes.contains(id);
     if (HasShortTasks(view, context_token_count))
       capacity.session_penalty_seconds += ComputeFirstSessionPenaltySeconds(node, decode_model);

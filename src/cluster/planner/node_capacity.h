@@ -55,6 +55,7 @@ struct NodeCapacity {
   bool accepts_session = false;      // False if one more session would stall its streams.
   double start_seconds = 0;          // When a new task can start.
   double operations_per_second = 0;  // After decode takes its share.
+  double send_start_seconds = 0;     // When it has sent the held spans that earlier requests need.
   double send_bytes_per_second = 0;
   double receive_bytes_per_second = 0;
   double operations_per_transferred_byte = 0;

@@ -134,6 +134,7 @@ void PlacementGraph::RouteNextCopy(Span& span) {
     const double seconds = (GetLinkLoad(copy, source.node_index).sent_bytes + span.byte_count) /
                                node.send_bytes_per_second +
                            node.latency_seconds +
+                           (span.producer_task < 0 ? node.send_start_seconds : 0) +
                            source.hop_count * kHopPenaltyShare * estimated_seconds_;
     if (seconds < best_seconds) {
       best_seconds = seconds;
@@ -162,6 +163,19 @@ PlacementGraph::LinkLoad& PlacementGraph::GetLinkLoad(const Copy& copy, int node
   return link_loads_[copy.round * nodes_.size() + node_index];
 }
 
+LinkTimes PlacementGraph::ListLinkBusyTimes() const {
+  LinkTimes times;
+  for (const Span& span : spans_) {
+    for (const Copy& copy : span.copies) {
+      if (span.producer_task >= 0 || copy.source_copy < 0) continue;
+      const NodeCapacity& source = nodes_[span.copies[copy.source_copy].node_index];
+      times[{LinkId::Kind::kNodeOutbound, *source.id}] +=
+          ConvertToDuration(span.byte_count / source.send_bytes_per_second);
+    }
+  }
+  return times;
+}
+
 Placement PlacementGraph::BuildPlacement() const {
   Placement placement{.cache_bytes = std::llround(EstimateReservedCacheBytes()),
                       .final_cache_bytes = std::llround(cost_model_->EstimateCacheBytes(
@@ -170,6 +184,7 @@ Placement PlacementGraph::BuildPlacement() const {
     placement.standby = *nodes_[*standby].id;
     placement.standby_memory_bytes = std::llround(EstimateStandbyBytes(*standby));
   }
+  placement.link_busy_times = ListLinkBusyTimes();
   // No task passes its first layer before every earlier task has started.
   double start_seconds = 0;
   for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {

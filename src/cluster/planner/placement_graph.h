@@ -89,6 +89,7 @@ class PlacementGraph {
   LinkLoad& GetLinkLoad(const Copy& copy, int node_index);
   const LinkLoad& GetTaskLinkLoad(size_t task_index) const;
   double CountTransferOperations(size_t task_index) const;
+  LinkTimes ListLinkBusyTimes() const;
 
   // placement_memory.cc
   double EstimateTaskBytes(size_t task_index) const;

@@ -57,6 +57,7 @@ int PlacementGraph::SimulateCopy(Span& span, int copy_index) {
                             std::min(source.send_bytes_per_second, node.receive_bytes_per_second));
   const double latency_seconds = source.latency_seconds + node.latency_seconds;
   double sent_seconds = latency_seconds;  // The subscription reaches the source first.
+  if (span.producer_task < 0) sent_seconds = std::max(sent_seconds, source.send_start_seconds);
   for (int layer = 0; layer < layer_count; ++layer) {
     const double byte_count = cost_model_->EstimateChunkBytes(span.span, layer);
     sent_seconds =

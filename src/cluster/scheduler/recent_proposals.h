@@ -18,6 +18,7 @@ class RecentProposals {
     Instant time;
     Instant prefill_end_time;  // As predicted, and later as its gateway projects it.
     std::map<NodeId, Instant> backlog_end_times;
+    std::map<LinkId, Instant> link_free_times;
     bool is_refused = false;  // As in RequestLease.
   };
 

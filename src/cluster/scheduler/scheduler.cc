@@ -248,16 +248,19 @@ bool Scheduler::ShouldAwaitRunningPrefill(const RequestKey& key, const wire::Pla
   const std::string& keys = request.block_keys();
   if (request.is_admitted() || keys.empty()) return false;
   return std::ranges::any_of(proposals_.GetEntries(), [&](const RecentProposals::Entry& entry) {
+    // A projection is up to one progress report old, and the spans are reported after the end.
+    const Duration report_delay = proposal ? context_.timing.progress_interval : Duration();
     if (entry.request_key == key ||
-        (!entry.is_refused && entry.prefill_end_time <= context_.GetTime()))
+        (!entry.is_refused && entry.prefill_end_time + report_delay <= context_.GetTime()))
       return false;
+    // The projection of a late prefill is unreliable, so its retry waits for as long as it can.
     const Duration wait_time =
-        entry.prefill_end_time - context_.GetTime() + context_.timing.progress_interval;
+        context_.timing.progress_interval +
+        (entry.is_refused ? Duration() : entry.prefill_end_time - context_.GetTime());
     const auto shared_size =
         std::ranges::mismatch(keys, entry.request.block_keys()).in1 - keys.begin();
     const double shared_share = static_cast<double>(shared_size) / static_cast<double>(keys.size());
     const Duration deadline(request.deadline_us());
-    // The projection of a late prefill is unreliable, so its retry waits for as long as it can.
     if (proposal == nullptr)
       return shared_share > 0.5 && (wait_time < deadline || entry.is_refused);
     const Duration own_time = proposal->predicted_first_token_time;

@@ -1,5 +1,6 @@
 #include "simulator/scenarios/scenario.h"
 
+#include <random>
 #include <sstream>
 #include <stdexcept>
 
@@ -53,7 +54,7 @@ class ScenarioRunner {
  public:
   ScenarioRunner(Environment& environment, const Command& command)
       : environment_(environment),
-        arrival_random_(environment.DrawBits()),
+        arrival_random_(std::mt19937_64(environment.GetSeed())()),
         cluster_(environment, BuildProfile(command)) {
     cluster_.GetNetwork().AddSendObserver([this](int sender, int receiver, const auto& message) {
       trace_.AddMessage(GetNodeId(sender), GetNodeId(receiver), message);
@@ -258,6 +259,7 @@ class ScenarioRunner {
 
 std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose) {
   Environment environment(seed, is_verbose);
+  environment.SetLatencyInterval(1s);
   std::optional<ScenarioRunner> runner;
   std::istringstream lines(script);
   std::string result;

@@ -65,6 +65,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Ranking sentences for a question](passage-ranking.md)
 - [Ranking whole clauses](ranking-whole-clauses.md)
 - [Expanding a request with a draft model](request-expansion.md)
+- [Translating a request](request-translation.md)
 - [Telling the model that it reads excerpts](telling-the-model-of-excerpts.md)
 - [Passages of long documents](passages-of-long-documents.md)
 - [Recognising requests about the whole document](whole-document-requests.md)

@@ -51,6 +51,18 @@ It lets through 1.25% of the held-out whole-document examples, which is a logit 
 The goal there was 93%, and 71 of 81 is 88%: the probe misses eight, and the language check two. Four of the eight have a positive logit, but at a threshold of 0,
 4.4% of the exhaustive examples pass instead of about 2%. More examples are the next step, with a new mix to measure them.
 
+## A second round of examples
+
+The probe took the kind of a contract for a topic: "Summarize the supply contract in under 100 words" was one of 7 errors among the 200 whole-document validation requests.
+I wrote 120 held-back requests, and then about 260 examples: named kinds of contract, the same task for a clause and for the document, opinions on a clause, scenarios and letters.
+
+| 8B | Threshold | Validation: passages, whole | Held back: passages, whole |
+|---|---|---|---|
+| Before | 1.13 | 158 of 160, 7 of 200 | 53 of 60, 1 of 60 |
+| After | 1.60 | 158 of 160, 1 of 200 | 54 of 60, 0 of 60 |
+
+I had read a sixth of the validation set's whole-document requests, so its gain is no held-out figure.
+
 ## The key's deadline
 
 A key's longer deadline applies as soon as a long prompt has no selected variant, and not after a refusal, which would count the request twice. Its first token is still late after the cluster's deadline.

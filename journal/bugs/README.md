@@ -299,6 +299,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [An ambiguous number or name confirmed a citation](ambiguous-citations.md)
 - [Requests about a whole document were answered from passages](selection-needs-evidence.md)
 - [A count was answered from passages, and a request lost its facts](count-from-passages.md)
+- [A pasted clause was cut](pasted-clause-was-cut.md)
 - [A stop string gave invalid JSON with a normal end](stop-string-inside-json.md)
 - [`text_offset` ran past the text](text-offset.md)
 - [Token IDs differed for recent characters](unicode-versions.md)

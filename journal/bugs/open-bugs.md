@@ -25,7 +25,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
 | An amount that a tracked change covers in part; a superscript | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
-| Whole-document requests | The [routing probe](../request-routing.md) is a classifier with an error rate. Its errors need the 8B model, so they have no test |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
 

@@ -69,18 +69,23 @@ Result<HiddenStateReader> HiddenStateReader::Create(Runtime& runtime,
   return reader;
 }
 
-int64_t HiddenStateReader::EstimateCacheBytes(const ModelShape& shape, int prefix_token_count,
-                                              int layer_count) {
+int64_t CountBlockBytes(const ModelShape& shape, int layer_count) {
   int64_t block_bytes = 0;
   for (int layer = 0; layer < layer_count; ++layer) {
     block_bytes += shape.GetKvHeadCount(layer) *
                    static_cast<int64_t>(KvBlock::GetByteCount(shape.GetHeadSize(layer)));
   }
+  return block_bytes;
+}
+
+int64_t HiddenStateReader::EstimateCacheBytes(const ModelShape& shape, int prefix_token_count,
+                                              int layer_count) {
   // Each sequence copies the prefix's last block, and each cache ends inside a slab.
   const int block_count =
       DivideRoundingUp(prefix_token_count + kMaxBatchRowCount, kBlockTokenCount) +
       kMaxBatchSequenceCount;
-  return block_count * block_bytes + (kMaxBatchSequenceCount + 1) * int64_t{Slab::kByteCount};
+  return block_count * CountBlockBytes(shape, layer_count) +
+         (kMaxBatchSequenceCount + 1) * int64_t{Slab::kByteCount};
 }
 
 size_t HiddenStateReader::CountBatchSequences(std::span<const std::vector<TokenId>> sequences) {

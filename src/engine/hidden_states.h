@@ -48,4 +48,7 @@ class HiddenStateReader {
   std::unique_ptr<KvCache> prefix_cache_;
 };
 
+// Returns the size of one block's keys and values in the first `layer_count` layers.
+int64_t CountBlockBytes(const ModelShape& shape, int layer_count);
+
 }  // namespace seqsplit

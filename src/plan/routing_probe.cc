@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/integer_math.h"
 #include "base/json_fields.h"
+#include "plan/routing_heads.h"
 
 namespace seqsplit {
 namespace {

@@ -65,6 +65,11 @@ std::string_view DescribeSelectability(Selectability selectability) {
     case Selectability::kRecordList:
       return "a document is a list of similar records, and the request has no number of a single "
              "one";
+    case Selectability::kPastedText:
+      return "the request refers to text that is pasted beside the document; attach the document "
+             "as a file";
+    case Selectability::kUntranslatedRequest:
+      return "the question is not English, and the model has no certain translation of it";
     case Selectability::kTooLarge:
       return "the prompt has over 1 MiB of documents or over 64 turns";
   }
@@ -162,14 +167,10 @@ std::vector<TokenRange> PromptAnalysis::RepeatBestPassages() const {
 
 std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   std::vector<SourcePassage> sources;
-  if (GetSelectability() != Selectability::kSelectable &&
-      GetSelectability() != Selectability::kUncertainQuestion &&
-      GetSelectability() != Selectability::kUncertainScope &&
-      GetSelectability() != Selectability::kNoProbe &&
-      GetSelectability() != Selectability::kRecordList) {
+  if (prompt_->searches.empty() || GetSelectability() == Selectability::kNoQuestion ||
+      GetSelectability() == Selectability::kWholeDocumentRequest) {
     return sources;
   }
-  if (prompt_->searches.empty()) return sources;
   std::vector<double> relevances = prompt_->searches.back().ranking.relevances;
   while (std::ssize(sources) < max_count && sources.size() < relevances.size()) {
     const auto best = std::ranges::max_element(relevances);

@@ -22,6 +22,8 @@ enum class Selectability {
   kUncertainScope,        // The question may be about the whole document. The prompt has both too.
   kNoProbe,               // Nothing classifies the request. The prompt has both too.
   kRecordList,            // The request names no single record of a list. The prompt has both too.
+  kPastedText,            // See TurnQuestion::has_unbounded_pasted_text. The prompt has both too.
+  kUntranslatedRequest,   // Only its expansion was searched. The prompt has both too.
   kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
 };
 

@@ -117,6 +117,7 @@ std::optional<RequestRanking> RankSentences(const SentenceEncoder& encoder,
     }
   }
   const bool searches_request = !named_indices.empty() || ranker.IsEnglishQuery(encoder, request);
+  ranking.uses_only_headings = !searches_request;
   ranking.relevances =
       MixRelevances(searches_request ? ranker.ComputeRelevances(queries) : SentenceScores(),
                     ScoreHeadings(encoder, ranker, headings));

@@ -15,6 +15,7 @@ struct RequestRanking {
   // Mixed with the relevances of the rest of the clause, so that a choice keeps whole clauses.
   SentenceScores pooled_relevances;
   std::vector<bool> is_in_named_section;
+  bool uses_only_headings = false;  // The request is not English, and names no section.
 };
 
 // Ranks `sentences`, which `ranker` indexes, for one turn. `queries` is not empty, and `headings`

@@ -30,11 +30,15 @@ constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
 constexpr size_t kMaxExpandedTurnCount = 4;  // Earlier turns use only cached expansions.
 
 Selectability DecideSelectability(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
-                                  const TurnQuestion& question, const RoutingOptions& routing) {
+                                  std::span<const TurnQuestion> questions,
+                                  const RoutingOptions& routing) {
+  const TurnQuestion& question = questions.back();
   if (question.queries.empty()) return Selectability::kNoQuestion;
+  if (question.scope == RequestScope::kWholeDocument) return Selectability::kWholeDocumentRequest;
+  if (std::ranges::any_of(questions, &TurnQuestion::has_unbounded_pasted_text))
+    return Selectability::kPastedText;
   if (routing.forces_passages) return Selectability::kSelectable;
   if (!routing.classify_requests) return Selectability::kNoProbe;
-  if (question.scope == RequestScope::kWholeDocument) return Selectability::kWholeDocumentRequest;
   if (question.scope == RequestScope::kUncertain) return Selectability::kUncertainScope;
   const UserTurn& turn = turns.back();
   for (const UserTurn& earlier_turn : turns) {
@@ -71,26 +75,28 @@ struct Selector::State {
                                });
   }
 
-  // Returns the headings of each turn for which `is_searched` is true.
-  std::vector<ClauseHeadings> ExpandRequests(std::span<const TurnQuestion> questions,
-                                             const std::string& cache_scope,
-                                             const auto& is_searched) {
-    std::vector<ClauseHeadings> headings(questions.size());
+  // Unless `is_recent`, these two return only a cached result.
+  ClauseHeadings ExpandRequest(const std::string& cache_scope, const std::string& request,
+                               bool is_recent) {
     const std::shared_ptr<RequestExpander> current_expander = expander.load();
-    for (size_t index = 0; current_expander && index < questions.size(); ++index) {
-      if (!is_searched(questions[index])) continue;
-      const std::string& request = GetMainQuery(questions[index].queries).text;
-      std::function<ClauseHeadings()> expand_request;
-      if (index + kMaxExpandedTurnCount >= questions.size()) {
-        expand_request = [&] {
-          const auto expansion = current_expander->ExpandRequest(request);
-          if (!expansion) spdlog::warn("a request was not expanded: {}", expansion.error().message);
-          return expansion.value_or(ClauseHeadings());
-        };
-      }
-      headings[index] = expansions.GetHeadings(cache_scope, request, expand_request);
-    }
-    return headings;
+    if (!current_expander) return {};
+    const std::function expand_request = [&] {
+      const auto expansion = current_expander->ExpandRequest(request);
+      if (!expansion) spdlog::warn("a request was not expanded: {}", expansion.error().message);
+      return expansion.value_or(ClauseHeadings());
+    };
+    return expansions.GetHeadings(cache_scope, request, is_recent ? expand_request : nullptr);
+  }
+
+  std::string TranslateRequest(const std::string& cache_scope, const std::string& request,
+                               bool is_recent, const RoutingOptions& routing) {
+    if (!routing.translate_request) return "";
+    const std::function translate_request = [&] {
+      return ClauseHeadings{routing.translate_request(request)};
+    };
+    const auto texts =
+        translations.GetHeadings(cache_scope, request, is_recent ? translate_request : nullptr);
+    return texts.empty() ? "" : texts.front();
   }
 
   // Fills the sentences and searches of `result`.
@@ -104,6 +110,7 @@ struct Selector::State {
   EmbeddingCache cache;
   std::atomic<std::shared_ptr<RequestExpander>> expander;
   ExpansionCache expansions;
+  ExpansionCache translations;  // Each has one element.
   std::vector<ModelFile> files;
   bool selects_for_every_request = false;
   EmbeddingDistributor distribute_job;
@@ -115,18 +122,28 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            const RoutingOptions& routing, AnalyzedPrompt& result) {
   auto documents = SplitDocuments(prompt, turns);
   if (!documents) return documents.error();
-  const std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, routing, turns);
+  std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, routing, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
-  const Selectability selectability = DecideSelectability(prompt, turns, questions.back(), routing);
+  const Selectability selectability = DecideSelectability(prompt, turns, questions, routing);
   if (std::ranges::none_of(questions, is_searched)) return selectability;
 
-  auto pending_headings =
-      std::async([&] { return ExpandRequests(questions, cache_scope, is_searched); });
+  const auto is_recent = [&](size_t index) {
+    return index + kMaxExpandedTurnCount >= turns.size();
+  };
+  auto pending_headings = std::async([&] {
+    std::vector<ClauseHeadings> headings(turns.size());
+    for (size_t index = 0; index < turns.size(); ++index) {
+      if (!is_searched(questions[index])) continue;
+      headings[index] =
+          ExpandRequest(cache_scope, GetMainQuery(questions[index].queries).text, is_recent(index));
+    }
+    return headings;
+  });
   const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, *documents);
-  const std::vector<ClauseHeadings> headings = pending_headings.get();
+  std::vector<ClauseHeadings> headings = pending_headings.get();
   std::vector<TurnSearch> searches;
   // A turn's search sees no later document, so that later turns do not change its result.
   std::unique_ptr<SentenceRanker> ranker;
@@ -137,8 +154,17 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     if (searches.empty() || searches.back().GetSentenceCount() != count) {
       ranker = std::make_unique<SentenceRanker>(sentences, std::span(embeddings).first(count));
     }
-    auto ranking =
-        RankSentences(*encoder, *ranker, sentences, questions[index].queries, headings[index]);
+    std::vector<Query>& queries = questions[index].queries;
+    if (const std::string& request = GetMainQuery(queries).text;
+        !ranker->IsEnglishQuery(*encoder, request)) {
+      const std::string translation =
+          TranslateRequest(cache_scope, request, is_recent(index), routing);
+      if (!translation.empty()) {
+        queries = {EmbedRequest(*encoder, translation)};
+        headings[index] = ExpandRequest(cache_scope, queries.front().text, is_recent(index));
+      }
+    }
+    auto ranking = RankSentences(*encoder, *ranker, sentences, queries, headings[index]);
     if (!ranking) return Selectability::kUnfamiliarText;
     searches.push_back({*std::move(ranking), turns[index].passage_position,
                         turns[index].end_position, questions[index].kind});
@@ -146,6 +172,11 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
 
   result.sentences = std::move(documents->prompt_sentences);
   result.searches = std::move(searches);
+  // The draft model names a wrong clause for a fifth of such requests.
+  if (selectability == Selectability::kSelectable && !routing.forces_passages &&
+      result.searches.back().ranking.uses_only_headings) {
+    return Selectability::kUntranslatedRequest;
+  }
   return selectability;
 }
 
@@ -215,12 +246,14 @@ void Selector::ContributeEmbeddings(std::span<const std::string> texts,
 void Selector::EraseScope(const std::string& cache_scope) {
   state_->cache.EraseScope(cache_scope);
   state_->expansions.EraseScope(cache_scope);
+  state_->translations.EraseScope(cache_scope);
 }
 
 void Selector::EraseIdleEmbeddings(std::chrono::steady_clock::duration max_idle_time) {
   const auto time = EmbeddingCache::Clock::now() - max_idle_time;
   state_->cache.EraseEntriesUnusedSince(time);
   state_->expansions.EraseEntriesUnusedSince(time);
+  state_->translations.EraseEntriesUnusedSince(time);
 }
 
 size_t Selector::GetCachedByteCount() const { return state_->cache.GetByteCount(); }

@@ -120,6 +120,40 @@ TEST_F(SelectorTest, KeepsStatementsThatPrecedeUnlabelledQuestion) {
   EXPECT_THAT(SelectText({{"user", lease_ + request}}), HasSubstr(request));
 }
 
+TEST_F(SelectorTest, KeepsPastedClauseUpToItsIntroduction) {
+  const std::string clause = BuildFillerSections(77, 12);
+  for (const std::string& text :
+       {lease_ + "\n\nTheir lawyer proposes:\n\n" + clause + "How much is the deposit?",
+        "How much is the deposit?\n\n" + clause + "Their current lease:\n\n" + lease_}) {
+    EXPECT_THAT(SelectText({{"user", text}}, 5000), HasSubstr(clause));
+  }
+}
+
+TEST_F(SelectorTest, ReadsPlainTextWholeIfRequestRefersToPastedText) {
+  ChatMessage message{"user", lease_ + "\n\n" + BuildFillerSections(77, 12) +
+                                  "Does this wording change the deposit?"};
+  for (const bool forces_passages : {false, true}) {
+    routing_.forces_passages = forces_passages;
+    EXPECT_EQ(ClassifyMessage(message.content), Selectability::kPastedText);
+  }
+  message.file_ranges = {{0, lease_.size()}};
+  EXPECT_THAT(SelectText({message}, 5000), HasSubstr(message.content.substr(lease_.size())));
+}
+
+TEST_F(SelectorTest, SelectsForAnotherLanguageOnlyWithATranslation) {
+  const std::string text = lease_ + "\n\nCzy to \u0142\u0105czna wysoko\u015b\u0107 kaucji?";
+  EXPECT_NE(ClassifyMessage(text), Selectability::kSelectable);
+  testing::MockFunction<std::string(std::string_view)> translate_request;
+  EXPECT_CALL(translate_request, Call)
+      .WillOnce(testing::Return("How much is the security deposit?"))
+      .WillOnce(testing::Return(""));
+  routing_.translate_request = translate_request.AsStdFunction();
+  EXPECT_EQ(ClassifyMessage(text), Selectability::kSelectable);
+  EXPECT_THAT(SelectText({{"user", text}}), HasSubstr("$12,400"));
+  selector_->EraseScope("");
+  EXPECT_NE(ClassifyMessage(text), Selectability::kSelectable);
+}
+
 TEST_F(SelectorTest, SelectsFromPromptWithoutTemplate) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion + "\nAnswer:").value();
   const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, {}, "", routing_);

@@ -64,7 +64,8 @@ inline RoutingOptions BuildFakeRouting() {
     std::vector<LineRole> roles;
     for (const std::string_view line : lines) {
       roles.push_back(line.ends_with('?') || kWholeDocumentTask.OccursIn(line) ? LineRole::kRequest
-                      : kDocumentLine.OccursIn(line)                           ? LineRole::kDocument
+                      : line.starts_with("Their ")   ? LineRole::kUserStatement
+                      : kDocumentLine.OccursIn(line) ? LineRole::kDocument
                                                      : LineRole::kUncertain);
     }
     return roles;
@@ -74,7 +75,8 @@ inline RoutingOptions BuildFakeRouting() {
     for (const std::string& text : texts) {
       classes.push_back({.scope = kWholeDocumentTask.OccursIn(text) ? RequestScope::kWholeDocument
                                                                     : RequestScope::kPassages,
-                         .is_continuation = kContinuation.OccursIn(text)});
+                         .is_continuation = kContinuation.OccursIn(text),
+                         .refers_to_pasted_text = text.contains("this wording")});
     }
     return classes;
   };

@@ -35,7 +35,8 @@ std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
       result.is_continuation = false;
     } else if (result.is_continuation) {
       // "And for the tenant?" asks for a list if the request before it did.
-      result = {previous_class->scope, previous_class->kind, /*is_continuation=*/true};
+      result.scope = previous_class->scope;
+      result.kind = previous_class->kind;
     }
     previous_class = &result;
   }
@@ -53,7 +54,21 @@ Query BuildQuery(std::span<const std::string> sentences, double weight,
   return query;
 }
 
+// A question that occupied the selector's pool would leave another call's document one thread.
+std::vector<QueryEmbedding> EmbedOnCallingThread(const SentenceEncoder& encoder,
+                                                 std::span<const std::string> texts) {
+  ThreadPool calling_thread(1);
+  return EmbedQueries(calling_thread, encoder, texts);
+}
+
 }  // namespace
+
+Query EmbedRequest(const SentenceEncoder& encoder, std::string_view request) {
+  std::vector<std::string> texts;
+  Query query = BuildQuery(ListQuestionSentences(request), 1, texts);
+  query.embeddings = EmbedOnCallingThread(encoder, texts);
+  return query;
+}
 
 std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
                                             const RoutingOptions& routing,
@@ -69,8 +84,11 @@ std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
   std::vector<std::string> texts;
   std::vector<std::string> context;  // The last question that depends on no other.
   for (size_t index = 0; index < turns.size(); ++index) {
-    const auto [scope, kind, is_continuation] = classes[index];
-    questions.push_back({.scope = scope, .kind = kind});
+    const auto [scope, kind, is_continuation, refers_to_pasted_text] = classes[index];
+    questions.push_back(
+        {.scope = scope,
+         .kind = kind,
+         .has_unbounded_pasted_text = refers_to_pasted_text && !turns[index].outer_text.empty()});
     std::vector<Query>& queries = questions.back().queries;
     const std::vector<std::string> sentences = ListQuestionSentences(requests[index]);
     if (sentences.empty()) continue;
@@ -87,9 +105,7 @@ std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
   }
   if (routing.forces_passages) questions.back().scope = RequestScope::kPassages;
 
-  // A question that occupied the selector's pool would leave another call's document one thread.
-  ThreadPool calling_thread(1);
-  std::vector<QueryEmbedding> embeddings = EmbedQueries(calling_thread, encoder, texts);
+  std::vector<QueryEmbedding> embeddings = EmbedOnCallingThread(encoder, texts);
   auto next_embedding = std::make_move_iterator(embeddings.begin());
   for (TurnQuestion& question : questions) {
     for (Query& query : question.queries) {

@@ -15,12 +15,17 @@ struct TurnQuestion {
   std::vector<Query> queries;
   RequestScope scope = RequestScope::kUncertain;
   RequestKind kind = RequestKind::kQuestion;
+  // The request refers to pasted text, and no file boundary separates that from the documents.
+  bool has_unbounded_pasted_text = false;
 };
 
 // Returns one element for each turn. It depends on no later turn.
 std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
                                             const RoutingOptions& routing,
                                             std::span<const UserTurn> turns);
+
+// Returns the only query of a request that depends on no other.
+Query EmbedRequest(const SentenceEncoder& encoder, std::string_view request);
 
 // Returns whether the system messages can set a task that needs the whole document.
 bool MayInstructWholeDocumentTask(std::string_view system_text, const RoutingOptions& routing);

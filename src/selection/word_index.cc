@@ -155,7 +155,9 @@ std::vector<int> WordIndex::FindPhrase(std::span<const std::string> phrase) cons
 
 bool WordIndex::IsEnglishQuery(std::string_view query,
                                const std::function<size_t(std::string_view)>& count_tokens) const {
-  if (CountEnglishFunctionWords(query) > 0) return true;
+  // These are also Polish, Dutch, Danish, Hungarian or Romanian words.
+  static const TextPattern kAmbiguousWord(R"((?i)\b(?:to|by|of|for|be|are)\b)");
+  if (CountEnglishFunctionWords(query) > kAmbiguousWord.FindAllMatches(query).size()) return true;
   // An acronym can belong to any language. The bytes E2 and F0 start punctuation and symbols.
   static const TextPattern kWord(
       R"(\b[A-Z]{2,5}\b(*SKIP)(*FAIL)|(?:[A-Za-z]|([\xC3-\xDF].)){2,}|([\xE0\xE1\xE3-\xED]..)+)");

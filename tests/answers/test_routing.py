@@ -48,6 +48,7 @@ def test_ordinary_request_about_a_clause_is_selected(cluster, layout, question):
     "question",
     [
         "Summarize this contract.",
+        "Summarize the supply contract in under 100 words.",
         "Would this hold up in court?",
         "Will this survive a legal challenge?",
         "Where is the supplier's wiggle room?",
@@ -130,6 +131,35 @@ def test_plain_text_keeps_the_facts_and_serves_the_question(cluster, layout):
     kept_ranges = node.request_json(f"/v1/records/{reply['id']}/sources")["kept_ranges"]
     for expected_text in (facts, LAW_QUESTION, "governed by"):
         assert any(expected_text in kept_range["text"] for kept_range in kept_ranges)
+
+
+PASTED_CLAUSE = (
+    "The Buyer shall pay each invoice within ninety days of its receipt. Late amounts shall bear"
+    " no interest during the first month. The Supplier shall not suspend deliveries for late"
+    " payment. Any set-off shall be notified in writing. Each party shall bear its own bank"
+    " charges. The Supplier shall issue credit notes within ten days. Payments shall be made by"
+    " wire transfer. No prepayment shall be required. The Buyer may withhold disputed amounts."
+    " This Section shall survive termination."
+)
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [
+        "{document}\n\n{clause}\n\nDoes the clause above change the payment period?",
+        "Does the following clause change the payment period?\n\n{clause}\n\n{document}",
+        "{document}\n\nThey want us to accept this:\n\n{clause}\n\nWhat are the payment terms?",
+    ],
+)
+def test_pasted_clause_is_never_cut(cluster, layout):
+    content = layout.format(document=3 * CONTRACT, clause=PASTED_CLAUSE)
+    node = cluster.nodes[0]
+    body = build_chat_body(content, 1, scope="passages")
+    if "accept this" not in layout:
+        assert node.request_json(CHAT_PATH, body, 400)["error"]["code"] == "context_length_exceeded"
+        return
+    sources = node.request_json(f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}/sources")
+    assert any(PASTED_CLAUSE in kept_range["text"] for kept_range in sources["kept_ranges"])
 
 
 def read_table_without_probe(name):

@@ -4,6 +4,7 @@
 
 #include "calibration/routing/logistic_regression.h"
 #include "calibration/routing/routing_examples.h"
+#include "plan/routing_heads.h"
 #include "selection/routing/probe_features.h"
 #include "selection/routing/request_router.h"
 

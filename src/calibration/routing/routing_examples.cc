@@ -4,7 +4,7 @@
 #include <random>
 
 #include "calibration/corpus.h"
-#include "plan/routing_probe.h"
+#include "plan/routing_heads.h"
 #include "selection/routing/probe_features.h"
 #include "selection/routing/text_end_scan.h"
 #include "selection/text_pattern.h"
@@ -75,11 +75,13 @@ Labels BuildKindLabels(std::string_view kind) {
           {kContinuationHead, false},
           {kScenarioHead, kind == "scenario"},
           {kDraftingHead, kind == "drafting"},
-          {kLetterHead, kind == "letter"}};
+          {kLetterHead, kind == "letter"},
+          {kPastedTextHead, false}};
 }
 
 void AddRequests(FoldTexts& texts, const auto& add_example) {
-  const Labels whole = {{kPassagesHead, false}, {kContinuationHead, false}};
+  const Labels whole = {
+      {kPassagesHead, false}, {kContinuationHead, false}, {kPastedTextHead, false}};
   for (const char* kind : {"question", "scenario", "drafting", "letter"}) {
     for (const auto request : texts.GetGroup(kind)) add_example(request, BuildKindLabels(kind));
   }
@@ -88,6 +90,8 @@ void AddRequests(FoldTexts& texts, const auto& add_example) {
   }
   for (const auto request : texts.GetGroup("continuation"))
     add_example(request, {{kContinuationHead, true}});
+  for (const auto request : texts.GetGroup("pasted text"))
+    add_example(request, {{kPastedTextHead, true}});
   constexpr int kCombinationCount = 20;
   for (int index = 0; index < kCombinationCount; ++index) {
     const char* preamble = index % 2 == 0 ? "opening" : "fact";
@@ -98,7 +102,10 @@ void AddRequests(FoldTexts& texts, const auto& add_example) {
     add_example(texts.DrawText({"whole", "remark"}), whole);
     add_example(texts.DrawText({preamble, "explicit whole"}), whole);
     add_example(texts.DrawText({"question", "remark"}), BuildKindLabels("question"));
-    add_example(texts.DrawText({preamble, "passages"}), {{kPassagesHead, true}});
+    add_example(texts.DrawText({preamble, "passages"}),
+                {{kPassagesHead, true}, {kPastedTextHead, false}});
+    add_example(texts.DrawText({index % 2 == 0 ? "question" : "fact", "pasted text"}),
+                {{kPastedTextHead, true}});
   }
 }
 

@@ -20,12 +20,6 @@ constexpr std::string_view kLinePrompt =
 constexpr size_t kMaxLineTokenCount = 20;
 constexpr size_t kMaxLineByteCount = 1000;
 
-// Line breaks and indentation say nothing about a request, and would only add tokens.
-std::string NormalizeSpaces(std::string_view text) {
-  static const TextPattern kSpaces(R"(\s+)");
-  return ReplaceInvalidUtf8(fmt::to_string(fmt::join(kSpaces.SplitText(text), " ")));
-}
-
 // The instruction is in a user message, because some templates reject a system message.
 std::vector<ChatMessage> BuildScopeChat(std::string request) {
   static const TextPattern kExample(R"((?m)^(part|whole) (.+))");
@@ -43,6 +37,11 @@ std::vector<ChatMessage> BuildScopeChat(std::string request) {
 ChatOptions BuildFixedDateOptions() { return {.unix_time_s = 1'750'075'200}; }
 
 }  // namespace
+
+std::string NormalizeSpaces(std::string_view text) {
+  static const TextPattern kSpaces(R"(\s+)");
+  return ReplaceInvalidUtf8(fmt::to_string(fmt::join(kSpaces.SplitText(text), " ")));
+}
 
 std::string FormatInstructionInput(std::string_view system_text) {
   return fmt::format("(Instructions: {}) Who pays the freight?", system_text);

@@ -14,6 +14,9 @@ namespace seqsplit {
 
 enum class ProbeInput : uint8_t { kRequest, kLine };
 
+// Line breaks and indentation say nothing about a request, and would only add tokens.
+std::string NormalizeSpaces(std::string_view text);
+
 // Returns a ProbeInput::kRequest that needs the whole document only if `system_text` says so.
 std::string FormatInstructionInput(std::string_view system_text);
 

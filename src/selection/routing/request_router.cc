@@ -12,7 +12,9 @@
 #include <mutex>
 
 #include "base/crypto.h"
+#include "plan/routing_heads.h"
 #include "selection/routing/probe_features.h"
+#include "selection/routing/request_translation.h"
 
 namespace seqsplit {
 namespace {
@@ -21,6 +23,8 @@ constexpr size_t kMaxCacheEntryCount = 4096;
 constexpr int64_t kMaxCacheBytes = kMaxCacheEntryCount * 320;
 // What the runtime keeps between batches, so that a short one takes few page faults.
 constexpr int64_t kIdleMemoryBytes = int64_t{16} << 20;
+// A false negative can drop the user's words, and a false positive costs only time.
+constexpr double kPastedTextThreshold = -1;
 
 using Logits = std::vector<double>;  // One for each head. Empty if the text could not be processed.
 
@@ -32,6 +36,7 @@ RequestClass ConvertRequestLogits(const Logits& logits, double threshold) {
   // A continuation can inherit kPassages, so that needs the same confidence.
   result.is_continuation =
       logits[kContinuationHead] > (result.scope == RequestScope::kPassages ? 0 : threshold);
+  result.refers_to_pasted_text = logits[kPastedTextHead] > kPastedTextThreshold;
   double max_logit = 0;
   for (const auto& [head_index, kind] : {std::pair(kScenarioHead, RequestKind::kScenario),
                                          {kDraftingHead, RequestKind::kDrafting},
@@ -46,6 +51,7 @@ RequestClass ConvertRequestLogits(const Logits& logits, double threshold) {
 LineRole ConvertLineLogits(const Logits& logits, double threshold) {
   if (logits.empty()) return LineRole::kUncertain;
   if (logits[kRequestHead] > 0) return LineRole::kRequest;
+  if (logits[kDocumentHead] < -threshold) return LineRole::kUserStatement;
   return logits[kDocumentHead] > threshold ? LineRole::kDocument : LineRole::kUncertain;
 }
 
@@ -61,7 +67,8 @@ struct RequestRouter::State {
   State(std::shared_ptr<const Model> routed_model, int pool_thread_count)
       : model(std::move(routed_model)), thread_count(pool_thread_count) {}
 
-  // These two run on `model_thread`.
+  // These three run on `model_thread`.
+  Runtime& GetRuntime();
   const Result<ProbeFeatureReader>& GetReader(ProbeInput input, int layer_count);
   Status ComputeLogits(ProbeInput input, const LinearProbe& probe,
                        std::span<const std::string_view> texts, std::span<Logits> logits);
@@ -69,11 +76,18 @@ struct RequestRouter::State {
   std::vector<Logits> GetLogits(ProbeInput input, const LinearProbe& probe,
                                 const std::string& cache_scope,
                                 std::span<const std::string_view> texts);
+  std::string TranslateRequest(std::string_view request);
+
+  template <typename Function>
+  auto RunOnModelThread(Function function) {
+    return boost::asio::post(model_thread, std::packaged_task(std::move(function))).get();
+  }
 
   const std::shared_ptr<const Model> model;
   const int thread_count;
   std::atomic<bool> is_prepared = false;
   std::atomic<bool> is_stopping = false;
+  std::mutex translation_mutex;  // The memory estimate covers one translation.
   std::mutex cache_mutex;
   std::map<CacheKey, CacheEntry> cache;
   std::optional<Runtime> runtime;
@@ -83,8 +97,7 @@ struct RequestRouter::State {
   boost::asio::thread_pool model_thread{1};
 };
 
-const Result<ProbeFeatureReader>& RequestRouter::State::GetReader(ProbeInput input,
-                                                                  int layer_count) {
+Runtime& RequestRouter::State::GetRuntime() {
   if (!runtime) {
     runtime.emplace(*model, thread_count);
     runtime->memory.Reserve(runtime->pool, kIdleMemoryBytes);
@@ -93,10 +106,15 @@ const Result<ProbeFeatureReader>& RequestRouter::State::GetReader(ProbeInput inp
       return {};
     };
   }
+  return *runtime;
+}
+
+const Result<ProbeFeatureReader>& RequestRouter::State::GetReader(ProbeInput input,
+                                                                  int layer_count) {
   if (!readers.contains(input) || readers.at(input).first != layer_count) {
     readers.erase(input);
     readers.try_emplace(input, layer_count,
-                        ProbeFeatureReader::Create(*runtime, input, layer_count));
+                        ProbeFeatureReader::Create(GetRuntime(), input, layer_count));
   }
   return readers.at(input).second;
 }
@@ -138,9 +156,9 @@ std::vector<Logits> RequestRouter::State::GetLogits(ProbeInput input, const Line
     logits.push_back(entry == cache.end() ? Logits() : entry->second.logits);
   }
   if (std::ranges::any_of(logits, &Logits::empty)) {
-    std::packaged_task task([&] { return ComputeLogits(input, probe, texts, logits); });
-    if (const Status status = boost::asio::post(model_thread, std::move(task)).get(); !status)
-      spdlog::warn("the routing probe has failed: {}", status.error().message);
+    const Status status =
+        RunOnModelThread([&] { return ComputeLogits(input, probe, texts, logits); });
+    if (!status) spdlog::warn("the routing probe has failed: {}", status.error().message);
   }
   const std::scoped_lock lock(cache_mutex);
   for (size_t index = 0; index < keys.size(); ++index)
@@ -152,6 +170,19 @@ std::vector<Logits> RequestRouter::State::GetLogits(ProbeInput input, const Line
   return logits;
 }
 
+// Each token is a task of its own, so that other requests' probes run between them.
+std::string RequestRouter::State::TranslateRequest(std::string_view request) {
+  const std::scoped_lock lock(translation_mutex);
+  std::optional<RequestTranslation> translation;
+  RunOnModelThread([&] { translation.emplace(GetRuntime(), request); });
+  Result<bool> is_complete = false;
+  while (is_complete && !*is_complete)
+    is_complete = RunOnModelThread([&] { return translation->GenerateToken(); });
+  std::string text = is_complete ? translation->GetText() : "";
+  RunOnModelThread([&] { translation.reset(); });
+  return text;
+}
+
 RequestRouter::RequestRouter(std::shared_ptr<const Model> model, int thread_count)
     : state_(std::make_unique<State>(std::move(model), thread_count)) {}
 
@@ -161,7 +192,7 @@ int64_t RequestRouter::EstimateMemoryBytes(const ModelShape& shape) {
   // A row's residual stream, queries, attention state and feed-forward activations.
   constexpr int64_t kRowBytesPerHiddenValue = 48;
   const RoutingProbe probe = BuildEmptyRoutingProbe(shape);
-  return kMaxCacheBytes + kIdleMemoryBytes +
+  return kMaxCacheBytes + kIdleMemoryBytes + RequestTranslation::EstimateCacheBytes(shape) +
          kRowBytesPerHiddenValue * shape.hidden_size * HiddenStateReader::kMaxBatchRowCount +
          ProbeFeatureReader::EstimateCacheBytes(shape, ProbeInput::kRequest,
                                                 probe.request_probe.layer_count) +
@@ -197,8 +228,16 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
       classes[index] = ConvertRequestLogits(logits[index], probe->request_probe.threshold);
     return classes;
   };
+  // A translation that has lost the topic, such as "What is a contract?", is not about passages.
+  const auto translate_request = [this, classify_requests](std::string_view request) {
+    const std::string text = state_->TranslateRequest(request);
+    return !text.empty() && classify_requests({&text, 1}).front().scope == RequestScope::kPassages
+               ? text
+               : "";
+  };
   return {.classify_lines = classify_lines,
           .classify_requests = classify_requests,
+          .translate_request = translate_request,
           .checks_record_lists = true};
 }
 

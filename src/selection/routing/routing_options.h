@@ -17,7 +17,8 @@ enum class RequestScope : uint8_t { kPassages, kUncertain, kWholeDocument };
 struct RequestClass {
   RequestScope scope = RequestScope::kUncertain;
   RequestKind kind = RequestKind::kQuestion;
-  bool is_continuation = false;  // It takes its topic and scope from the request before it.
+  bool is_continuation = false;        // It takes its topic and scope from the request before it.
+  bool refers_to_pasted_text = false;  // As "Does the clause below conflict with the cap?" does.
 };
 
 // Returns one class for each request, or result of FormatInstructionInput.
@@ -25,9 +26,11 @@ using RequestClassifier = std::function<std::vector<RequestClass>(std::span<cons
 
 // How one call of Selector::AnalyzePrompt finds its requests and decides what they need.
 struct RoutingOptions {
-  // Both are empty for a model without a usable RoutingProbe.
+  // These three are empty for a model without a usable RoutingProbe.
   LineClassifier classify_lines;
   RequestClassifier classify_requests;
+  // Returns the request in English, or an empty string if the model is uncertain.
+  std::function<std::string(std::string_view)> translate_request;
   bool forces_passages = false;  // The caller states that passages suffice for the last request.
   bool checks_record_lists = false;  // See MayNeedEveryRecord.
 };

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxScanByteCount = 8000;
 constexpr size_t kMaxScanLineCount = 48;
 constexpr size_t kBatchLineCount = 4;
+constexpr size_t kMaxIntroductionCount = 8;
+constexpr size_t kMaxIntroductionByteCount = 200;
 
 // A user's text can quote the document, so one line of the document does not end a scan.
 constexpr size_t kMinDocumentRunLineCount = 4;
@@ -29,7 +31,6 @@ std::vector<std::string_view> ListOuterLines(std::string_view text, TextEnd text
   std::vector<std::string_view> lines = SplitIntoProbeLines(
       text.substr(text_end == TextEnd::kBack ? text.size() - byte_count : 0, byte_count));
   if (text_end == TextEnd::kBack) std::ranges::reverse(lines);
-  lines.resize(std::min(lines.size(), kMaxScanLineCount));
   return lines;
 }
 
@@ -42,6 +43,7 @@ bool AreInOneParagraph(std::string_view line, std::string_view adjacent_line) {
 // Appends the roles of the first `lines` to `roles`. Returns whether they end inside the document.
 bool ClassifyUntilDocument(std::span<const std::string_view> lines,
                            const LineClassifier& classify_lines, std::vector<LineRole>& roles) {
+  lines = lines.first(std::min(lines.size(), kMaxScanLineCount));
   size_t run_line_count = 0;
   size_t run_byte_count = 0;
   while (roles.size() < lines.size()) {
@@ -61,6 +63,32 @@ bool ClassifyUntilDocument(std::span<const std::string_view> lines,
   return false;
 }
 
+// Extends `roles` to the innermost line such as "Their lawyer proposes:" or "Here is the contract."
+// The pattern only limits the classifier's work.
+void ClassifyIntroductions(std::span<const std::string_view> lines,
+                           const LineClassifier& classify_lines, std::vector<LineRole>& roles) {
+  static const TextPattern kIntroduction(
+      R"((?i)^(?!\W*\d|\(\w+\)|\W*q(?:uestion)?:)(?:.*[:?]\W*$)"
+      R"(|.*\b(?:i|we|my|our|here|they)\b|\W*(?:their|this is|below|above)\b))");
+  std::vector<size_t> indices;
+  std::vector<std::string_view> candidates;
+  for (size_t index = roles.size(); index < lines.size() && indices.size() < kMaxIntroductionCount;
+       ++index) {
+    if (lines[index].size() > kMaxIntroductionByteCount || !kIntroduction.OccursIn(lines[index]))
+      continue;
+    indices.push_back(index);
+    candidates.push_back(lines[index]);
+  }
+  if (candidates.empty()) return;
+  const std::vector<LineRole> candidate_roles = classify_lines(candidates);
+  for (size_t index = 0; index < indices.size(); ++index) {
+    const LineRole role = candidate_roles[index];
+    if (role != LineRole::kUserStatement && role != LineRole::kRequest) continue;
+    roles.resize(indices[index], LineRole::kDocument);
+    roles.push_back(role);
+  }
+}
+
 }  // namespace
 
 std::vector<std::string_view> SplitIntoProbeLines(std::string_view text) {
@@ -77,6 +105,7 @@ TextEndScan ScanTextEnd(std::string_view text, TextEnd text_end,
   std::vector<LineRole> roles;
   if (classify_lines) {
     scan.is_complete = ClassifyUntilDocument(lines, classify_lines, roles);
+    ClassifyIntroductions(lines, classify_lines, roles);
   } else {
     for (const std::string_view line : lines) {
       if (MeasureExtent(text, line, text_end) > kUnclassifiedByteCount) break;

@@ -11,8 +11,9 @@
 namespace seqsplit {
 
 enum class LineRole : uint8_t {
-  kDocument,   // With confidence. Only such text may be dropped.
-  kUncertain,  // It can be the user's facts or instructions.
+  kDocument,       // With confidence. Only such text may be dropped.
+  kUncertain,      // It can be the user's facts or instructions.
+  kUserStatement,  // With confidence.
   kRequest,
 };
 
@@ -34,6 +35,7 @@ struct TextEndScan {
 };
 
 // Classifies lines from `text_end` inwards, until enough consecutive ones are the document's.
+// Those can be a pasted clause, so further lines that can introduce one are classified too.
 // Without `classify_lines`, a fixed size is uncertain, and its lines that end in '?' are requests.
 TextEndScan ScanTextEnd(std::string_view text, TextEnd text_end,
                         const LineClassifier& classify_lines);

@@ -370,3 +370,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A node could dump core, and a converter could stop it](process-settings.md)
 - [Two faults that the scenarios' seed had hidden](scenarios-depend-on-the-seed.md)
 - [The PDF reader's threads raced at their start](pdf-reader-threads-raced.md)
+- [Copies that no peer can date hid a loss and undid revocations](copies-that-no-peer-can-date.md)

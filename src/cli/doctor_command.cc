@@ -255,6 +255,19 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   summary.has_authority_key |= own_status->value("has_ca_key", false);
 }
 
+void CheckDisabledKeys(const ClusterEndpoints& endpoints) {
+  const Result<json> keys = RequestJson(endpoints, {.path = "/v1/admin/keys"});
+  if (!keys) return;
+  const auto disabled_count = std::ranges::count_if(
+      keys->at("data"), [](const json& key) { return key.value("is_disabled", false); });
+  if (disabled_count == 0) return;
+  Report::RecommendCheck(
+      false, "API keys",
+      fmt::format("{} are disabled, because backups or copied data directories lack later changes. "
+                  "Repeat any later revocation or deletion, then run `seqsplit keys confirm --all`",
+                  disabled_count));
+}
+
 void CheckLastBackup(const ClusterEndpoints& endpoints) {
   constexpr std::chrono::hours kMaxAge(48);  // A nightly backup has then been missed.
   const Result<json> reply = RequestJson(endpoints, {.path = "/v1/admin/backup"});
@@ -320,6 +333,7 @@ void CheckCluster(Report& report, const ClientOptions& options,
         "no running node has ca.key, so none can join or renew its certificate. "
         "Start the machine that has it, or run `seqsplit create-ca` on a member");
   }
+  CheckDisabledKeys(*endpoints);
   CheckLastBackup(*endpoints);
   const ReleaseSummary releases = SummarizeReleases(*status);
   Report::RecommendCheck(releases.problem.empty(), "release " + releases.text, releases.problem);

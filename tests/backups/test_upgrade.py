@@ -62,6 +62,8 @@ def upgraded(request, tmp_path_factory):
         for node in cluster.nodes:
             wait_until(node.is_ready)
             node.api_key = expected["keys"]["Ana"]["api_key"]
+        if request.param == "schema-4":  # Its unpacked directories are recognized as copies.
+            cluster.run_command("keys", "confirm", "--all")
         expected["is_resumable"] = request.param in ("schema-3", "schema-4")
         yield cluster, expected
 

@@ -69,6 +69,37 @@ def test_all_directories_move_at_once_and_a_returning_original_is_set_aside(star
     assert list_record_ids(node) == response_ids
 
 
+def test_copies_of_all_nodes_from_one_moment_enable_no_revoked_key(start_cluster):
+    cluster = start_cluster()
+    first = cluster.nodes[0]
+    retained_key, revoked_key = create_key(first), create_key(first)
+    revoked_admin_key = first.request_json("/v1/admin/keys", {"name": "Former", "admin": True})
+    run_only(cluster, [])
+    for node in cluster.nodes:
+        save_copy(node)
+    run_only(cluster, cluster.nodes)
+    wait_until_restored(cluster.nodes)
+    first.request_json("/v1/me", api_key=retained_key["api_key"])
+    for key in (revoked_key, revoked_admin_key):
+        revoke_key(first, key)
+
+    run_only(cluster, [])
+    for node in cluster.nodes:
+        switch_to_copy(node)
+    run_only(cluster, cluster.nodes)
+    for node in cluster.nodes:
+        for key in (revoked_admin_key, revoked_key, retained_key):
+            wait_for_rejection(node, key)
+    wait_until_restored(cluster.nodes)
+    assert "3 are disabled" in cluster.run_command("doctor").stdout
+    for key in (revoked_key, revoked_admin_key):
+        revoke_key(first, key)
+    cluster.run_command("keys", "confirm", "--all")
+    for node in cluster.nodes:
+        node.request_json("/v1/me", api_key=retained_key["api_key"])
+        node.request_json("/v1/me", expected_status=401, api_key=revoked_key["api_key"])
+
+
 def test_outdated_copies_of_all_nodes_name_the_restore_and_stay_in_place(start_cluster):
     cluster = start_cluster()
     for node in cluster.nodes:

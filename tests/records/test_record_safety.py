@@ -184,11 +184,20 @@ def test_key_of_a_lost_record_gets_503_until_the_loss_is_accepted(start_cluster)
     wait_until(lambda: all(find_record_key(node, lost_id) for node in cluster.nodes))
     # The retry tells every store the decision, unless one has it already.
     cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), headers=headers)
+
+    def find_single_witness():
+        witnesses = [node for node in cluster.nodes if not has_copy(node, lost_id)]
+        return witnesses[0] if len(witnesses) == 1 else None
+
+    # The witness stops first, or it could get a copy in place of a holder that has stopped.
+    witness = wait_until(find_single_witness)
+    witness.stop(signal.SIGTERM)
+    assert not has_copy(witness, lost_id)
     for node in cluster.nodes:
-        node.stop(signal.SIGTERM)
-    for node in cluster.nodes:
-        if has_copy(node, lost_id):
+        if node is not witness:
+            node.stop(signal.SIGTERM)
             erase_store(node)
+    for node in cluster.nodes:
         cluster.start_node(node, wait_until_ready=False)
     wait_until_restored(cluster.nodes)
     cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(), 503, headers=headers)

@@ -8,10 +8,9 @@
 #include <string_view>
 
 #include "cluster/client_call.h"
+#include "cluster/current_key.h"
 
 namespace seqsplit {
-
-inline constexpr std::string_view kApiKeyRegistryPrefix = "api_key/";
 
 // The name of a person whom `initial_api_key_file` creates.
 inline constexpr const char* kInitialAdminName = "Administrator";

@@ -29,10 +29,11 @@ ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
 
 ApiResult<Principal> CheckKeyIsEnabled(const Principal& principal) {
   if (!principal.is_disabled) return principal;
-  return MakeApiError(401, "key_not_confirmed",
-                      fmt::format("This API key was restored from a backup. It works again once an "
-                                  "administrator has run `seqsplit keys confirm {}`.",
-                                  principal.key_id));
+  return MakeApiError(
+      401, "key_not_confirmed",
+      fmt::format("This API key was restored from a backup or a copy. It works again "
+                  "once an administrator has run `seqsplit keys confirm {}`.",
+                  principal.key_id));
 }
 
 Awaitable<ApiResult<RegistryRead>> ReadKeyEntry(ClusterService& cluster,
@@ -55,10 +56,22 @@ Awaitable<bool> TryRegisterKey(ClusterService& cluster, const std::string& api_k
   co_return change || change.error().status < 500;
 }
 
+// A failure leaves the key disabled on other nodes until its next use on this one.
+Awaitable<void> ConfirmInitialKey(ClusterService& cluster, const Principal& key) {
+  const auto build_change = [key_id = key.key_id](const RegistryReader& read_registry) {
+    Result<RegistryChange> change = BuildKeyConfirmation(read_registry, {key_id});
+    if (change) change->is_ordered = true;
+    return change;
+  };
+  const ClientCall call = ChangeRegistryCall{key.registry_key, build_change};
+  std::ignore = co_await CallCluster<ChangeApplied>(cluster, call);
+}
+
 }  // namespace
 
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     std::string authorization,
+                                                    std::string_view initial_api_key_hash,
                                                     bool requires_confirmation) {
   if (!boost::istarts_with(authorization, kBearerPrefix)) {
     co_return MakeError(ErrorCode::kUnauthenticated,
@@ -67,14 +80,18 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
   const std::string hash = HashBearerKey(authorization);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
                                co_await ReadKeyEntry(cluster, hash, requires_confirmation));
-  const ApiResult<Principal> principal = FindPrincipal(registry);
-  if (!principal) co_return principal;
-  if (principal->rotation_count == 0) co_return CheckKeyIsEnabled(*principal);
-  const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(*principal)};
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
-                               co_await CallCluster<RegistryRead>(cluster, call));
-  co_return IsKeySuperseded(*principal, current_key.entries) ? FindPrincipal({})
-                                                             : CheckKeyIsEnabled(*principal);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Principal principal, FindPrincipal(registry));
+  if (principal.rotation_count > 0) {
+    const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(principal)};
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
+                                 co_await CallCluster<RegistryRead>(cluster, call));
+    if (IsKeySuperseded(principal, current_key.entries)) co_return FindPrincipal({});
+  }
+  if (principal.is_disabled && principal.role == Role::kAdmin && hash == initial_api_key_hash) {
+    co_await ConfirmInitialKey(cluster, principal);
+    principal.is_disabled = false;
+  }
+  co_return CheckKeyIsEnabled(principal);
 }
 
 RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string& authorization)

@@ -14,8 +14,10 @@ namespace seqsplit {
 // Returns the holder of the bearer key in `authorization`, the value of a request's header. Reads
 // the registry each time, so a revocation applies at once. Fails with status 401, or with 503 if
 // this node may have missed a revocation. `requires_confirmation` is as in ReadRegistryCall.
+// Confirms a disabled admin key with `initial_api_key_hash`, which this node's configuration names.
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     std::string authorization,
+                                                    std::string_view initial_api_key_hash,
                                                     bool requires_confirmation);
 
 // Detects the revocation of an open request's key. A stream continues without a lease, so this

@@ -66,7 +66,9 @@ Awaitable<ApiResult<Principal>> AuthorizeRequest(const Route& route, const Reque
   const std::string authorization = context.GetRequest().GetHeader("authorization");
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       Principal principal,
-      co_await AuthenticateRequest(context.services.cluster, authorization, requires_confirmation));
+      co_await AuthenticateRequest(context.services.cluster, authorization,
+                                   context.services.settings.initial_api_key_hash,
+                                   requires_confirmation));
   const Access role_access = principal.role == Role::kUser ? Access::kUser : Access::kMetrics;
   if (principal.role == Role::kAdmin || route.access == role_access) co_return principal;
   co_return MakeError(ErrorCode::kPermissionDenied, "This route needs {}an admin key.",

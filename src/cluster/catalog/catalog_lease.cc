@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/key_disabling.h"
 #include "cluster/replication/key_quorum.h"
 
 namespace seqsplit {
@@ -115,8 +116,31 @@ void CatalogLease::UpdateCatchUp() {
       !HasMergedReachablePeers()) {
     return;
   }
-  if (!has_quorum && !storage_set.AwaitsUpgrade()) StartEpoch(usable_peers);
+  if (!has_quorum && !storage_set.AwaitsUpgrade()) {
+    DisableKeysOfReplacedMajority();
+    StartEpoch(usable_peers);
+  }
   context_.store.MarkCaughtUp();
+}
+
+// Every later quorum has a store that did this before it voted, or that has merged such a store.
+void CatalogLease::DisableKeysOfReplacedMajority() {
+  const StorageSet& storage_set = context_.storage_set;
+  std::set<NodeId> replaced_nodes =
+      SelectPeers([](const CatalogExchange& exchange) { return exchange.status.needs_catch_up(); });
+  replaced_nodes.insert(context_.view.self);
+  const int required_machine_count =
+      std::min(kCommitMachineCount, storage_set.CountMachines(storage_set.GetMembers()));
+  if (!storage_set.HasQuorum(replaced_nodes) ||
+      storage_set.CountMachines(replaced_nodes) < required_machine_count) {
+    return;
+  }
+  DisableApiKeys(context_.catalog);
+  context_.core.outbox.log_entries.push_back(
+      {LogEntry::Level::kWarning,
+       fmt::format("The stores of a majority ({}) are copied or emptied, so they can lack a "
+                   "revocation. API keys are disabled until `seqsplit keys confirm`",
+                   fmt::join(replaced_nodes, ", "))});
 }
 
 // No quorum confirms that these stores are the latest, so the originals can have continued.

@@ -51,6 +51,7 @@ class CatalogLease {
   std::set<NodeId> SelectPeers(const std::function<bool(const CatalogExchange&)>& predicate) const;
   bool HasPassedVerification();
   void UpdateCatchUp();
+  void DisableKeysOfReplacedMajority();
   void StartEpoch(const std::set<NodeId>& peers);
   // Asks for an empty store in place of an unusable one, once the peers have every change.
   void UpdateRejoinRequest();

@@ -69,6 +69,37 @@ TEST(CopiedStoreTest, AnyNumberOfStoresMovesAtOnceWithoutALoss) {
   }
 }
 
+TEST(CopiedStoreTest, KeysAreDisabledOnlyIfNoOtherStoreHasEveryChange) {
+  const std::string enabled = R"({"is_disabled":false})";
+  const std::string disabled = R"({"is_disabled":true})";
+  for (const auto& [node_count, indexes, expected] :
+       std::vector<std::tuple<int, std::vector<int>, std::string>>{{1, {0}, disabled},
+                                                                   {2, {0}, enabled},
+                                                                   {2, {0, 1}, disabled},
+                                                                   {5, {0, 1}, enabled},
+                                                                   {5, {2, 3, 4}, disabled}}) {
+    TestCluster cluster(node_count);
+    cluster.Call(0, WriteRegistryCall{"api_key/a", enabled});
+    StartCopies(cluster, CopyStores(cluster, indexes));
+    cluster.RunFor(8s);
+    EXPECT_THAT(ReadRegistry(cluster, 0, "api_key/"), ElementsAre(Pair("api_key/a", expected)))
+        << indexes.size() << " of " << node_count;
+  }
+}
+
+TEST(CopiedStoreTest, CopyBesideEmptiedStoresCountsAsALossWithoutALaterPosition) {
+  TestCluster cluster(4);
+  cluster.Crash(3);
+  StoreCopies copies = CopyStores(cluster, {2});
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  for (const int index : {0, 1}) cluster.RestartWithEmptyDisk(index);
+  StartCopies(cluster, std::move(copies));
+  cluster.Start(3);
+  cluster.RunFor(10s);
+  ASSERT_THAT(cluster.ListHolders(id), IsEmpty());
+  EXPECT_EQ(cluster.GetReplication(3).DescribeStatus()["may_have_lost_records"], true);
+}
+
 TEST(CopiedStoreTest, OriginalOfAMovedClusterIsSetAsideAndUndoesNothing) {
   TestCluster cluster(3);
   StoreCopies copies = CopyStores(cluster, {0, 1, 2});

@@ -150,7 +150,7 @@ void LocalStore::DetectRollback(const wire::DiskPosition& position, uint64_t new
     const bool is_new = voter_.needs_catch_up() && voter_.replaced_disk_ids().empty();
     EditVoterState().add_replaced_disk_ids(position.disk_id());
     if (is_new) {
-      status_.mutable_state()->set_is_emptied(true);
+      status_.mutable_state()->set_has_lost_writes(true);
       PublishStatus();
     }
     if (voter_.needs_catch_up() || has_drawn_disk_id_) return;
@@ -165,6 +165,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
        "The store is older than a version that a peer saw. It catches up before it votes, and "
        "other nodes restore the records that it lacks"});
   status_.mutable_state()->set_disk_id(new_disk_id);
+  status_.mutable_state()->set_has_lost_writes(true);
   status_.mutable_state()->set_is_restored(false);
   voter_.set_needs_catch_up(true);
   voter_.set_lacks_key_votes(true);
@@ -233,7 +234,8 @@ wire::VoterState& LocalStore::EditVoterState() {
 
 void LocalStore::PublishStatus() {
   if (status_.state().is_restored() && !voter_.needs_catch_up()) {
-    status_.mutable_state()->clear_is_emptied();
+    status_.mutable_state()->clear_has_lost_writes();
+    status_.mutable_state()->clear_is_copy();
   }
   status_.set_slot(voter_.configuration().slot());
   status_.set_needs_catch_up(voter_.needs_catch_up());

@@ -56,12 +56,16 @@ void RecordAudit::DetectEmptiedStores() {
   if (!context_.store.GetStatus().is_loaded()) return;
   std::set<std::string_view> machines;
   std::set<std::string_view> replaced_machines;
+  // Copies alone can be a move. Beside a loss they count as backups, because the lost stores can
+  // have been the only ones that saw the originals get further.
+  bool has_certain_loss = false;
   for (const wire::StorageNode& node : context_.storage_set.GetConfiguration().nodes()) {
     machines.insert(node.machine_id());
     const wire::StoreState& state = context_.directory.GetStatus(node.node_id()).state();
-    if (state.is_emptied() || state.is_outdated_copy()) replaced_machines.insert(node.machine_id());
+    has_certain_loss |= state.has_lost_writes() || state.is_outdated_copy();
+    if (state.has_lost_writes() || state.is_copy()) replaced_machines.insert(node.machine_id());
   }
-  if (MayHaveLostRecords() ||
+  if (MayHaveLostRecords() || !has_certain_loss ||
       !CanHoldAllCopies(std::ssize(replaced_machines), std::ssize(machines))) {
     return;
   }

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/catalog/catalog.h"
+
+namespace seqsplit {
+
+// Disables every API key until an admin confirms it. Nodes with equal catalogs write equal entries,
+// and any later change of a key supersedes them.
+void DisableApiKeys(Catalog& catalog);
+
+}  // namespace seqsplit

@@ -39,6 +39,16 @@ The 350M model miscopies digits, as in 34800 for $48,300, and still writes 97550
 **Regression.** The first rule also cut identifiers. With the pattern `^[0-9]+$`, the 2B wrote "415" for 415-555-0142 and "12" for 12-3456789. So "-", "/" and "." now continue if the prompt has
 the same digits in an identifier, which is neither a decimal number nor two ascending groups. An integer needs nine digits for that, so the year of a date still ends.
 
-**Limit.** A comma that the grammar accepts is JSON's own, so "1," before another property is 1. Neither model wrote that for any of these integers, but the 2B wrote the `number` 1.975 for "1.975,50 €" before a second property.
+**Limit.** A comma that the grammar accepts is JSON's own, so "1," before another property is 1. Neither model wrote that for any of these integers.
+
+**A point between groups.** The 2B wrote the `number` 1.975 for "1.975,50 €" before a second property. The grammar accepts both separators, so no rule saw them.
+
+| Option | Result |
+|---|---|
+| Reject the "." after "1" | One digit identifies no number: a section "1.1" in the prompt turns the rule off, and without one, an intended 1.5 becomes 15 |
+| **Chosen:** after "1.975", force the remaining digits and an exponent, `1.97550e3` | Four or more digits identify the prompt's number, and no token is retracted |
+
+Nothing is forced if the prompt also has "1.975" as a decimal number, or if the model ends after the 1.975 of "1.975.000", which is that amount in millions.
+A request for "1.975,50 €" in thousands gets 1975.5 if the model starts it as 1.975
 
 **Tests.** `src/engine/constrained_sampling_test.cc`, `tests/answers/test_integer_schemas.py`.

@@ -9,7 +9,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
-| A `number` for "1.975,50 €" | The grammar accepts both separators, so no rule sees them ([digits-joined-across-a-separator.md](digits-joined-across-a-separator.md)). Seen in one of two prompts on the 2B. Not attempted, and without a test |
 | An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
 | A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |

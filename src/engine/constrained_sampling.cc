@@ -16,7 +16,9 @@ constexpr uint64_t kRedrawSeedOffset = 0x9E3779B97F4A7C15;
 std::optional<TokenId> SampleAllowedToken(std::span<const float> logits, SamplingRequest request,
                                           GrammarMatcher& matcher,
                                           std::span<const TokenId> prompt_tokens) {
-  const TokenId first_token = SampleToken(logits, request);
+  TokenId first_token = SampleToken(logits, request);
+  first_token =
+      matcher.FindNumberCompletion(logits, first_token, prompt_tokens).value_or(first_token);
   // After a forbidden marker, the next best tokens start the same call without it.
   const bool starts_call =
       matcher.ForbidsCalls() && (matcher.StartsForbiddenCall(first_token) ||

@@ -5,8 +5,10 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "grammar/answer_grammar.h"
+#include "grammar/json_schema.h"
 
 namespace seqsplit {
 namespace {
@@ -78,6 +80,35 @@ TEST(ConstrainedSamplingTest, JoinsDigitsOnlyAcrossAGroupSeparator) {
                                                {"4'200", "", "4200"}}) {
     EXPECT_EQ(SampleAnswer(kIntegerSchema, intended_text, prompt), expected) << prompt;
   }
+}
+
+TEST(ConstrainedSamplingTest, NumberHasItsValueInThePromptIfAPointSeparatesGroups) {
+  for (const char* schema : {R"({"type": "number"})", R"({"type": "number", "minimum": 0})"}) {
+    SchemaUsage usage;
+    const std::string normalized_schema =
+        NormalizeSchema(nlohmann::ordered_json::parse(schema), ValueNotation::kJson, usage)
+            .value()
+            .json_text;
+    for (const auto& [intended_text, prompt, expected] :
+         std::vector<std::tuple<const char*, const char*, double>>{
+             {"1.975,50", "1.1 Miete: 1.975,50 €", 1975.5},
+             {"1.975", "1.975,50 €", 1975.5},
+             {"1.9755", "1.975,50", 1975.5},
+             {"12.975.300,25", "12.975.300,25", 12975300.25},
+             {"1.975.000", "1.975.000", 1975000},
+             {"1.250", "1.250 € und 80,50 €", 1250},
+             {"1.975", "1.975.000 in millions", 1.975},
+             {"1.085", "EUR 1.085 for a dollar", 1.085},
+             {"1.975", "1.975% of 1.975,50 €", 1.975},
+             {"0.125", "0.125 € und 80,50 €", 0.125},
+             {"1.5", "1.975,50 €", 1.5}}) {
+      EXPECT_EQ(std::stod(SampleAnswer(normalized_schema.c_str(), intended_text, prompt)), expected)
+          << prompt;
+    }
+  }
+  for (const char* schema :
+       {R"({"type": "string"})", R"({"type": "string", "pattern": "^[0-9.,]+$"})"})
+    EXPECT_EQ(SampleAnswer(schema, R"("1.975,50")", "1.975,50 €"), R"("1.975,50")");
 }
 
 TEST(ConstrainedSamplingTest, JoinsDigitsThatTheGrammarRequires) {

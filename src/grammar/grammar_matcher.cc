@@ -77,6 +77,12 @@ bool PassesFilter(std::string_view bytes, TokenFilter filter) {
   return filter == TokenFilter::kAll || !StartsWithAsciiDigit(bytes);
 }
 
+std::string JoinTokenBytes(const Tokenizer& tokenizer, std::span<const TokenId> tokens) {
+  std::string text;
+  for (const TokenId token_id : tokens) text += tokenizer.GetTokenBytes(token_id);
+  return text;
+}
+
 }  // namespace
 
 std::string_view GetGrammarLibrary() { return "xgrammar " XGRAMMAR_VERSION; }
@@ -125,22 +131,44 @@ bool GrammarMatcher::TryAppendToken(TokenId token_id) {
   }
   parser_->CommitPosition(std::move(position));
   partial_character_ = *std::move(partial_character);
-  const size_t digit_offset = bytes.find_last_not_of("0123456789") + 1;
-  if (digit_offset > 0) trailing_digits_.clear();
-  trailing_digits_ += bytes.substr(digit_offset);
+  trailing_number_ += bytes;
+  trailing_number_.erase(0, trailing_number_.find_last_not_of("0123456789.e") + 1);
   return true;
 }
 
 bool GrammarMatcher::EndsNumber(TokenId rejected_token,
                                 std::span<const TokenId> prompt_tokens) const {
-  if (!ends_number_at_separator_ || trailing_digits_.empty()) return false;
-  std::string prompt;
-  for (const TokenId token_id : prompt_tokens) prompt += tokenizer_.GetTokenBytes(token_id);
+  const std::string digits =
+      trailing_number_.substr(trailing_number_.find_last_not_of("0123456789") + 1);
+  if (!ends_number_at_separator_ || digits.empty()) return false;
   const PrefixSearch search(*parser_);
   const bool can_end_value = parser_->GetCommittedPosition().can_end || search.CanStartWith(',') ||
                              search.CanStartWith('}') || search.CanStartWith(']');
-  return IsNumberTerminator(trailing_digits_, tokenizer_.GetTokenBytes(rejected_token), prompt,
+  return IsNumberTerminator(digits, tokenizer_.GetTokenBytes(rejected_token),
+                            JoinTokenBytes(tokenizer_, prompt_tokens),
                             /*is_in_string=*/!can_end_value);
+}
+
+std::optional<TokenId> GrammarMatcher::FindNumberCompletion(
+    std::span<const float> logits, TokenId sampled_token,
+    std::span<const TokenId> prompt_tokens) const {
+  if (!ends_number_at_separator_ || !trailing_number_.contains('.')) return std::nullopt;
+  PrefixSearch search(*parser_);
+  const bool is_in_text = search.CanStartWith('x');
+  if (is_in_text) return std::nullopt;
+  std::optional<TokenId> best_token;
+  for (const std::string& completion :
+       ListNumberCompletions(trailing_number_, tokenizer_.GetTokenBytes(sampled_token),
+                             JoinTokenBytes(tokenizer_, prompt_tokens))) {
+    if (!search.IsAllowed(completion)) continue;
+    for (TokenId token_id = 0; token_id < std::ssize(logits); ++token_id) {
+      const std::string_view bytes = GetMatchedBytes(token_id);
+      if (!bytes.empty() && completion.starts_with(bytes) &&
+          (!best_token || logits[token_id] > logits[*best_token]))
+        best_token = token_id;
+    }
+  }
+  return best_token;
 }
 
 std::vector<TokenId> GrammarMatcher::FindBestTokens(std::span<const float> logits, size_t count,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,11 @@ class GrammarMatcher {
   // Returns whether no digit may replace `rejected_token`; see IsNumberTerminator.
   bool EndsNumber(TokenId rejected_token, std::span<const TokenId> prompt_tokens) const;
 
+  // Returns the best token that continues a number with the value that it has in the prompt, if
+  // `sampled_token` could give it another; see ListNumberCompletions.
+  std::optional<TokenId> FindNumberCompletion(std::span<const float> logits, TokenId sampled_token,
+                                              std::span<const TokenId> prompt_tokens) const;
+
   // Returns whether the parser has reached a limit on its work. It then allows only a part of the
   // grammar's texts.
   bool HasDroppedAlternatives() const;
@@ -66,7 +72,7 @@ class GrammarMatcher {
   bool ends_number_at_separator_;
   std::string forbidden_call_marker_;
   std::string partial_character_;
-  std::string trailing_digits_;  // Of the appended tokens' text.
+  std::string trailing_number_;  // The digits, "." and "e" that end the appended tokens' text.
   std::unique_ptr<BoundedParser> parser_;
 };
 

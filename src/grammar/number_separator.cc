@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace seqsplit {
 namespace {
@@ -17,6 +18,18 @@ constexpr size_t kMaxIdentifierByteCount = 64;
 constexpr std::string_view kGroupSeparators[] = {"'", "’", "_", " ", "\u00A0", "\u2009", "\u202F"};
 
 bool IsLetter(char byte) { return (byte >= 'a' && byte <= 'z') || (byte >= 'A' && byte <= 'Z'); }
+
+// Returns views of the runs of digits, "," and "." that start and end with a digit.
+std::vector<std::string_view> ListNumbers(std::string_view prompt) {
+  std::vector<std::string_view> numbers;
+  for (size_t begin = prompt.find_first_of(kDigits); begin != std::string_view::npos;) {
+    std::string_view number = prompt.substr(begin);
+    number = number.substr(0, number.find_first_not_of("0123456789,."));
+    numbers.push_back(number.substr(0, number.find_last_of(kDigits) + 1));
+    begin = prompt.find_first_of(kDigits, begin + number.size());
+  }
+  return numbers;
+}
 
 // `number` is a view of `prompt`.
 bool IsEuroAmount(std::string_view prompt, std::string_view number) {
@@ -44,10 +57,7 @@ bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t o
 std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view digits,
                                       char separator) {
   std::optional<bool> is_decimal;
-  for (size_t begin = prompt.find_first_of(kDigits); begin != std::string_view::npos;) {
-    std::string_view number = prompt.substr(begin);
-    number = number.substr(0, number.find_first_not_of("0123456789,."));
-    number = number.substr(0, number.find_last_of(kDigits) + 1);
+  for (const std::string_view number : ListNumbers(prompt)) {
     std::string leading_digits;
     for (size_t offset = 0; offset < number.size() && digits.starts_with(leading_digits);
          ++offset) {
@@ -59,7 +69,6 @@ std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view 
         break;
       }
     }
-    begin = prompt.find_first_of(kDigits, begin + number.size());
   }
   return is_decimal;
 }
@@ -112,6 +121,36 @@ bool IsNumberTerminator(std::string_view digits, std::string_view token, std::st
   }
   constexpr std::string_view kMagnitudes[] = {"k", "m", "bn", "thousand", "million", "billion"};
   return std::ranges::count(kMagnitudes, word) == 0;
+}
+
+std::set<std::string> ListNumberCompletions(std::string_view text, std::string_view token,
+                                            std::string_view prompt) {
+  const size_t point_offset = text.find('.');
+  if (point_offset > kGroupDigitCount || text[0] == '0') return {};
+  const size_t head_size = point_offset + 1 + kGroupDigitCount;
+  if (text.size() < head_size) return {};
+  const std::vector<std::string_view> numbers = ListNumbers(prompt);
+  const bool has_decimal_comma = std::ranges::any_of(numbers, [&](std::string_view number) {
+    return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
+  });
+  std::set<std::string> completions;
+  for (const std::string_view number : numbers) {
+    if (!number.starts_with(text.substr(0, head_size))) continue;
+    // Alone, "EUR 1.085" can be an exchange rate.
+    if (!IsGroupSeparator(prompt, number, point_offset) ||
+        (number.size() == head_size && !has_decimal_comma))
+      return {};
+    // A model that ends the value after the 1.975 of 1.975.000 states it in millions.
+    if (text.size() == head_size && number.substr(head_size).starts_with('.') && token != ".")
+      continue;
+    std::string spelling(number.substr(point_offset + 1));
+    std::erase_if(spelling, [](char byte) { return !kDigits.contains(byte); });
+    spelling.insert(0, number.substr(0, point_offset + 1));
+    spelling += 'e' + std::to_string(kGroupDigitCount * std::ranges::count(number, '.'));
+    if (spelling.starts_with(text) && spelling != text)
+      completions.insert(spelling.substr(text.size()));
+  }
+  return completions;
 }
 
 }  // namespace seqsplit

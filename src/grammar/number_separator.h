@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <string_view>
 
 namespace seqsplit {
@@ -16,5 +18,11 @@ inline bool StartsWithAsciiDigit(std::string_view text) {
 // nine digits. Stored responses depend on every result.
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,
                         bool is_in_string);
+
+// A response ends with `text`, such as "1.975", and the model continues it with `token`. If `text`
+// starts a number of `prompt` whose "." separates groups, returns what can follow to give a JSON
+// number that value: "50e3" for 1.975,50. Stored responses depend on every result.
+std::set<std::string> ListNumberCompletions(std::string_view text, std::string_view token,
+                                            std::string_view prompt);
 
 }  // namespace seqsplit

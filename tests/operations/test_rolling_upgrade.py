@@ -1,6 +1,7 @@
 """Upgrades a running cluster to a build with the next release number and protocol version."""
 
 import contextlib
+import operator
 import re
 import signal
 import subprocess
@@ -17,7 +18,8 @@ from seqsplit_client import Client
 VERSION_SOURCE = (ROOT_DIRECTORY / "src/net/protocol_version.cc").read_text()
 VERSION = int(re.search(r"kMaxProtocolVersion = (\d+)", VERSION_SOURCE)[1])
 NEXT_RELEASE = "99.0.0"
-STREAM_TOKEN_COUNT = 10000  # No stream reaches it.
+# One for each client. They differ, so that the streams do not all complete during one restart.
+STREAM_TOKEN_COUNTS = [10000 + 900 * index for index in range(25)]
 
 # The next version frames each write of tokens with a zero byte, which this one cannot parse.
 MESSAGE_PATCH = {
@@ -62,46 +64,63 @@ def wait_for_activation(nodes):
     wait_until(lambda: {get_active_version(node) for node in nodes} == {VERSION + 1})
 
 
-def read_stream(client, prompt, tokens, is_stopping):
-    """Appends to `tokens` until `is_stopping` is set. The client raises an error at any gap."""
-    limits = {"min_tokens": STREAM_TOKEN_COUNT, "max_tokens": STREAM_TOKEN_COUNT}
-    with client.stream_chat([{"role": "user", "content": prompt}], **limits) as stream:
-        for token in stream:
-            tokens.append(token)
-            if is_stopping.is_set():
-                return
-    pytest.fail(f"the stream ended during the upgrade, after {len(tokens)} tokens")
+class StreamReader:
+    """Reads streams of `token_count` tokens, one after another, until `is_stopping` is set."""
 
+    def __init__(self, pool, client, prompt, token_count, is_stopping):
+        self.token_count = token_count
+        self.token_lists = [[]]  # One for each stream.
+        self.future = pool.submit(self.read_streams, client, prompt, is_stopping)
 
-def wait_for_progress(token_lists, futures):
-    for tokens, count, future in zip(
-        token_lists, list(map(len, token_lists)), futures, strict=True
-    ):
-        wait_until(lambda t=tokens, n=count, f=future: len(t) > n or (f.done() and f.result()), 120)
+    def read_streams(self, client, prompt, is_stopping):
+        limits = {"min_tokens": self.token_count, "max_tokens": self.token_count}
+        while True:
+            with client.stream_chat([{"role": "user", "content": prompt}], **limits) as stream:
+                for token in stream:  # The client raises an error at any gap.
+                    self.token_lists[-1].append(token)
+                    if is_stopping.is_set():
+                        return
+            assert (len(self.token_lists[-1]), stream.finish_reason) == (self.token_count, "length")
+            self.token_lists.append([])
+
+    def wait_for_token(self):
+        """Waits for another token, and returns the token list of its stream."""
+        initial_count = sum(map(len, self.token_lists))
+        wait_until(
+            lambda: sum(map(len, self.token_lists)) > initial_count or self.future.done(), 120
+        )
+        assert not self.future.done(), self.future.result()
+        return next(tokens for tokens in reversed(self.token_lists) if tokens)
 
 
 def test_six_nodes_are_upgraded_in_turn_under_25_streams(start_cluster, next_binary_path):
     cluster = start_cluster(node_count=6, model=SLOW_MODEL)
     urls = [node.url for node in cluster.nodes]
-    token_lists = [[] for _ in range(25)]
-    futures, is_stopping = [], threading.Event()
-    with ThreadPoolExecutor(len(token_lists)) as pool, contextlib.ExitStack() as stack:
+    readers, is_stopping = [], threading.Event()
+    with ThreadPoolExecutor(len(STREAM_TOKEN_COUNTS)) as pool, contextlib.ExitStack() as stack:
         stack.callback(is_stopping.set)
-        for index, tokens in enumerate(token_lists):
+        for index, token_count in enumerate(STREAM_TOKEN_COUNTS):
             client = Client(urls[index % 6 :] + urls[: index % 6], cluster.api_key)
-            futures.append(pool.submit(read_stream, client, f"Hi {index}", tokens, is_stopping))
+            readers.append(StreamReader(pool, client, f"Hi {index}", token_count, is_stopping))
+        streams_before = [reader.wait_for_token() for reader in readers]
         for node in cluster.nodes:
-            wait_for_progress(token_lists, futures)
             assert get_active_version(node) == VERSION
             assert "new write format" not in cluster.log_path.read_text()
             install_binary(cluster, node, next_binary_path)
+            streams_after = [reader.wait_for_token() for reader in readers]
+            # read_streams has checked that each replaced stream delivered all its tokens.
+            assert any(map(operator.is_, streams_before, streams_after)), (
+                f"no stream spanned the restart of {node.id}"
+            )
+            streams_before = streams_after
         wait_for_activation(cluster.nodes)
         wait_until(lambda: "new write format" in cluster.log_path.read_text())
-        wait_for_progress(token_lists, futures)
-    assert [future.exception() for future in futures] == [None] * len(futures)
+        for reader in readers:
+            reader.wait_for_token()
+    assert [reader.future.exception() for reader in readers] == [None] * len(readers)
     assert "malformed message" not in cluster.log_path.read_text()
     records = {}
-    for tokens in token_lists:
+    for tokens in (tokens for reader in readers for tokens in reader.token_lists):
         record = client.request_json("GET", f"/v1/records/{tokens[0].response_id}")
         stored_ids = [token["token_id"] for token in record["tokens"]]
         assert [token.token_id for token in tokens] == stored_ids[: len(tokens)]

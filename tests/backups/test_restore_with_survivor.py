@@ -213,10 +213,32 @@ def test_bulk_deletion_covers_an_earlier_cluster_that_no_input_knew(start_cluste
     assert list_record_ids(new) == {page_id, new_id}
 
 
-def test_key_without_a_handover_opens_no_merged_record(start_cluster, tmp_path):
-    def rotate_without_handover(cluster, key):
-        return cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
+def rotate_without_handover(cluster, key):
+    return cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}/rotate", {})
 
+
+def test_key_without_a_handover_opens_no_record_of_another_restore(start_cluster, tmp_path):
+    old = start_cluster(node_count=2)
+    key = create_key(old.nodes[0])
+    old.run_command("backup", "--output", tmp_path / "archive")
+    stop_nodes(old)
+    earlier = start_cluster("--restore", tmp_path / "archive", name="earlier", node_count=2)
+    metadata = {"conversation": "lease"}
+    earlier_ids = {
+        create_record(earlier, rotate_without_handover(earlier, key), metadata=metadata)
+        for _ in range(2)
+    }
+    stop_nodes(earlier)
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    new_key = rotate_without_handover(new, key)
+    new_id = create_record(new, new_key, metadata=metadata)
+    new.run_command("merge", earlier.directory)
+    assert list_record_ids(new, new_key) == {new_id}
+    delete_resource(new, "/v1/records/conversations/lease", new_key)
+    assert list_record_ids(new, rotate_key(new, new_key)) == earlier_ids
+
+
+def test_key_without_a_handover_opens_no_merged_record(start_cluster, tmp_path):
     old = start_cluster(node_count=2)
     key = create_key(old.nodes[0])
     old.run_command("backup", "--output", tmp_path / "archive")

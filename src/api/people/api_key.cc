@@ -24,7 +24,6 @@ std::optional<Role> ParseRole(std::string_view name) {
 bool Principal::CanReadRecord(std::string_view api_metadata) const {
   if (first_readable_rotation == 0) return true;
   const auto metadata = nlohmann::json::parse(api_metadata, nullptr, /*allow_exceptions=*/false);
-  // A greater value is from a merged cluster, where the key had another holder.
   return metadata.is_object() &&
          metadata.value("first_readable_rotation", 0) == first_readable_rotation;
 }

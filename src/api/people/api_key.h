@@ -38,7 +38,7 @@ struct Principal {
   int rotation_count = 0;  // The number of the person's rotations and revocations.
   std::string registry_key;
   bool is_disabled = false;  // A restore or a merge added the key, and no admin has confirmed it.
-  int first_readable_rotation = 0;  // The key opens no record of a key with a lower rotation_count.
+  int first_readable_rotation = 0;  // Unless 0, the key opens only the records with this value.
   RecordHandoverNotice record_handover;
   // For a request without a deadline of its own that must read a document whole. 0 is the
   // cluster's.

@@ -5,14 +5,30 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/crypto.h"
 #include "cluster/current_key.h"
 #include "cluster/merge/merge_rules.h"
 
 namespace seqsplit {
 namespace {
 
-// A restore can lose rotations whose records a merge adds later, so it skips their counts.
-constexpr int kRotationCountPerRestore = 1000;
+// Returns the first_readable_rotation of a key without a handover. A restored cluster does not know
+// the values in the clusters that can be merged into it, so it draws a random one. The low 16 bits,
+// which generation IDs have, differ from the first cluster's counts and from those of `person`.
+int SelectRecordScope(const RegistryReader& read_registry, const Person& person,
+                      int rotation_count) {
+  if (read_registry(kRestoreKeyPrefix).empty()) return rotation_count;
+  constexpr uint16_t kReservedRotationCount = 1000;
+  while (true) {
+    const auto scope = static_cast<int>(GenerateRandomNumber() >> 33);
+    const auto low_bits = static_cast<uint16_t>(scope);
+    const auto has_low_bits = [&](const Principal& key) {
+      return static_cast<uint16_t>(key.first_readable_rotation) == low_bits;
+    };
+    if (low_bits >= kReservedRotationCount && std::ranges::none_of(person.keys, has_low_bits))
+      return scope;
+  }
+}
 
 std::string GetNextKeyRegistryKey(const std::string& person_id) { return "next_key/" + person_id; }
 
@@ -139,10 +155,8 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                .unix_ms = rotation.unix_ms,
                                .admin_person_id = rotation.caller.id};
   } else if (rotation.caller.id != new_key.id) {
-    const auto restore_count = static_cast<int>(read_registry(kRestoreKeyPrefix).size());
-    new_key.rotation_count =
-        std::max(new_key.rotation_count, restore_count * kRotationCountPerRestore);
-    new_key.first_readable_rotation = new_key.rotation_count;
+    new_key.first_readable_rotation =
+        SelectRecordScope(read_registry, person, new_key.rotation_count);
   }
   if (rotation.group) new_key.group = *rotation.group;
   change.writes.push_back({GetCurrentKeyRegistryKey(new_key), GetApiKeyId(rotation.api_key_hash)});

@@ -71,13 +71,11 @@ RouteResult DeleteInReadableScopes(RequestContext& context, bool includes_progra
       (co_await context.RunCall<RegistryRead, ReadRegistryCall>(read_call)));
   std::set<int> rotations;
   rotations.insert(caller.first_readable_rotation);
-  // A bulk deletion with the rotation 0 covers every scope by itself.
-  if (!context.id.empty() || caller.first_readable_rotation > 0) {
+  // Only the rotation 0 opens other scopes, and its bulk deletion covers them by itself.
+  if (!context.id.empty() && caller.first_readable_rotation == 0) {
     for (const auto& [registry_key, value] : revoked_keys.entries) {
       const std::optional<Principal> key = ParseApiKeyEntry(registry_key, value);
-      if (key && key->id == caller.id &&
-          key->first_readable_rotation > caller.first_readable_rotation)
-        rotations.insert(key->first_readable_rotation);
+      if (key && key->id == caller.id) rotations.insert(key->first_readable_rotation);
     }
   }
   ApiResult<ChangeApplied> change;

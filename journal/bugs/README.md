@@ -41,6 +41,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A replay and a delayed rotation outlived a revocation](replay-outlived-revocation.md)
 - [A deleted turn stayed in later turns, and the reply did not say so](deleted-turn-in-later-turns.md)
 - [An admin read a person's records by rotating their key](rotation-opened-records.md)
+- [A key opened the records of another restore of the same backup](two-restores-shared-a-scope.md)
 - [An abandoned rotation undid a revocation](rotation-after-revocation.md)
 - [An admin could choose a guessable key](guessable-own-key.md)
 - [`sudo seqsplit restore` left a store that the service could not open](restore-as-root.md)
@@ -286,6 +287,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Two CAs that were created at once both kept signing](concurrent-authorities.md)
 - [A backup's `ca.crt` made a node delete the current `ca.key`](backup-deletes-authority-key.md)
 - [`restore` accepted an empty `records.db`](restore-accepts-empty-database.md)
+- [A missing or damaged write-ahead log went unnoticed](lost-write-ahead-log.md)
 - [After a start on a full disk, the write-ahead log had the backup's ID](log-id-after-full-disk.md)
 - [The converter could read a data directory under `/usr`](converter-reads-usr-local.md)
 - [A copy of `ca.key` made the CA replace itself](authority-replaces-itself.md)
@@ -363,6 +365,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A `store: false` response never expired](unstored-response-never-expired.md)
 - [The page raised a script error after a sign-out](script-error-after-sign-out.md)
 - [Two tests assumed an order or a placement that load changes](load-dependent-tests.md)
+- [The rolling upgrade test failed on a fast host](upgrade-test-on-a-fast-host.md)
 - [A test restarted a node before it had exited](restart-before-exit.md)
 - [A section break took a clause number](section-break-took-a-number.md)
 - [A mail after a banner stayed in Base64](mail-after-a-banner.md)

@@ -8,12 +8,17 @@
 #include <system_error>
 
 #include "base/crypto.h"
+#include "base/file.h"
+#include "base/posix_file.h"
+#include "store/log_frames.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr int64_t kApplicationIdOffset = 68;  // In the database header.
-constexpr int64_t kLogHeaderByteCount = 32;
+// The header's "suggested cache size", in which every value is valid.
+constexpr int64_t kLogFrameCountOffset = 48;
+constexpr int kCheckpointFrameCount = 1000;   // SQLite's default.
 constexpr int64_t kWriteByteCount = 1 << 16;  // SQLite's unix VFS writes under 128 KiB at once.
 
 // `operation` selects the database file or its log. Returns null if the database is in memory.
@@ -131,18 +136,50 @@ Result<bool> Database::OverwriteLog() {
   return true;
 }
 
-Result<bool> Database::DiscardForeignLog() {
+Result<uint32_t> Database::ReadHeaderField(int64_t offset) const {
   sqlite3_file* file = FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER);
-  if (file == nullptr) return false;
-  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t logged_id, QueryInteger("PRAGMA application_id"));
+  if (file == nullptr) return 0;
   // A short read, as of a new file, gives zeros.
-  uint32_t big_endian_id = 0;
-  const int code =
-      file->pMethods->xRead(file, &big_endian_id, sizeof(big_endian_id), kApplicationIdOffset);
+  uint32_t field = 0;
+  const int code = file->pMethods->xRead(file, &field, sizeof(field), offset);
   if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ)
     return MakeError(ErrorCode::kIoFailure, "cannot read the header of {}", path_);
-  log_id_ = static_cast<int32_t>(be32toh(big_endian_id));
+  return be32toh(field);
+}
+
+// The transaction is already durable, so a failure is ignored: it leaves a lower count. Only the
+// first count after a checkpoint is synced, which detects a missing log also after a power loss.
+void Database::WriteLogFrameCount(uint32_t frame_count) {
+  sqlite3_file* file = FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER);
+  const bool is_first_count = ReadHeaderField(kLogFrameCountOffset).value_or(0) == 0;
+  const uint32_t field = htobe32(frame_count);
+  file->pMethods->xWrite(file, &field, sizeof(field), kLogFrameCountOffset);
+  if (is_first_count) file->pMethods->xSync(file, SQLITE_SYNC_NORMAL);
+}
+
+Status Database::CheckLogIsComplete() {
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  SEQSPLIT_ASSIGN_OR_RETURN(const uint32_t expected_count, ReadHeaderField(kLogFrameCountOffset));
+  const std::filesystem::path log_path = path_ + "-wal";
+  std::string log;
+  if (expected_count > 0 && PathExists(log_path)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(log, ReadFile(log_path));
+  }
+  if (const uint32_t frame_count = CountValidLogFrames(log); frame_count < expected_count) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "{} is missing or damaged: it has {} of the {} frames with the latest changes",
+                     log_path.filename().string(), frame_count, expected_count);
+  }
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
+  return {};
+}
+
+Result<bool> Database::DiscardForeignLog() {
+  if (FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER) == nullptr) return false;
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t logged_id, QueryInteger("PRAGMA application_id"));
+  SEQSPLIT_ASSIGN_OR_RETURN(const uint32_t file_id, ReadHeaderField(kApplicationIdOffset));
+  log_id_ = static_cast<int32_t>(file_id);
   if (log_id_ != logged_id) return OverwriteLog();
   sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
   return false;
@@ -166,9 +203,21 @@ Status Database::ReplaceLogId() {
 }
 
 Status Database::CommitWithLogId() {
-  if (log_id_ != 0 && sqlite3_txn_state(connection_.get(), "main") == SQLITE_TXN_WRITE)
-    SEQSPLIT_RETURN_IF_ERROR(Execute(fmt::format("PRAGMA application_id = {}", log_id_)));
-  return Execute("COMMIT");
+  if (log_id_ == 0 || sqlite3_txn_state(connection_.get(), "main") != SQLITE_TXN_WRITE)
+    return Execute("COMMIT");
+  SEQSPLIT_RETURN_IF_ERROR(Execute(fmt::format("PRAGMA application_id = {}", log_id_)));
+  // The hook suspends the automatic checkpoint, which has to follow WriteLogFrameCount.
+  int frame_count = 0;
+  const auto save_frame_count = [](void* output, sqlite3*, const char*, int count) {
+    *static_cast<int*>(output) = count;
+    return SQLITE_OK;
+  };
+  sqlite3_wal_hook(connection_.get(), save_frame_count, &frame_count);
+  Status status = Execute("COMMIT");
+  sqlite3_wal_autocheckpoint(connection_.get(), kCheckpointFrameCount);
+  if (frame_count > 0) WriteLogFrameCount(static_cast<uint32_t>(frame_count));
+  if (frame_count >= kCheckpointFrameCount) sqlite3_wal_checkpoint(connection_.get(), "main");
+  return status;
 }
 
 Status Database::CopyFrom(Database& source) {

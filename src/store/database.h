@@ -59,6 +59,14 @@ class Database {
   // Commits the transaction, with the ID if it has written.
   Status CommitWithLogId();
 
+  // SQLite ignores a missing log, and all frames from the first damaged one. So CommitWithLogId
+  // writes the log's frame count directly into the file's header. Each such transaction has that
+  // page in the log, so a checkpoint resets the count before the log is reused.
+  //
+  // Fails with kDataCorrupt if the log has fewer valid frames. The connection must then be closed,
+  // and it writes nothing more. Call it after DiscardForeignLog and before any checkpoint.
+  Status CheckLogIsComplete();
+
   // Replaces all contents with those of `source`.
   Status CopyFrom(Database& source);
 
@@ -73,6 +81,9 @@ class Database {
   Database() = default;
   // Returns false if the database is in memory.
   Result<bool> OverwriteLog();
+  // Reads the database file, not the log. Returns 0 if it is empty or in memory.
+  Result<uint32_t> ReadHeaderField(int64_t offset) const;
+  void WriteLogFrameCount(uint32_t frame_count);
   std::unexpected<Error> DescribeLastError() const;
 
   std::string path_;

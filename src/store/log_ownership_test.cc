@@ -53,6 +53,16 @@ class LogOwnershipTest : public testing::Test {
     return snapshot.records.size();
   }
 
+  // Opens the store twice, because a checkpoint at the first close would hide the loss.
+  void ExpectLogFailure(const char* directory) const {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const Status status = RecordStore::Open(root_ / directory).value()->CheckIntegrity();
+      ASSERT_FALSE(status);
+      EXPECT_EQ(status.error().code, ErrorCode::kDataCorrupt);
+      EXPECT_TRUE(status.error().message.contains("records.db-wal")) << status.error().message;
+    }
+  }
+
   fs::path root_;
 };
 
@@ -83,6 +93,51 @@ TEST_F(LogOwnershipTest, CopyOfACrashedDirectoryKeepsItsOwnLog) {
   CopyDirectory("crashed", "backup");
   EXPECT_EQ(CountRecords("backup"), 40);
   EXPECT_EQ(CountRecords("crashed"), 40);
+}
+
+TEST_F(LogOwnershipTest, MissingOrForeignLogOfACrashedStoreIsCorruption) {
+  CreateBackupAndCrash();
+  fs::remove(root_ / "crashed/records.db-wal");
+  ExpectLogFailure("crashed");
+
+  const std::unique_ptr<RecordStore> store = RecordStore::Open(root_ / "node").value();
+  WriteRecords(*store, 40, 80);
+  fs::copy(root_ / "node/records.db-wal", root_ / "crashed", fs::copy_options::overwrite_existing);
+  ExpectLogFailure("crashed");
+}
+
+TEST_F(LogOwnershipTest, TruncatedOrDamagedLogIsCorruption) {
+  CreateBackupAndCrash();
+  const fs::path path = root_ / "crashed/records.db-wal";
+  const std::string log = ReadFile(path).value();
+  // The header's magic number, page size and checksum, a frame's salt, and two pages.
+  for (const size_t offset : {0uz, 8uz, 24uz, 40uz, log.size() / 2, log.size() - 1}) {
+    SCOPED_TRACE(offset);
+    std::string flipped_log = log;
+    flipped_log[offset] ^= 1;
+    for (const std::string& damaged_log : {flipped_log, log.substr(0, offset)}) {
+      ASSERT_TRUE(WriteFileAtomically(path, damaged_log));
+      ExpectLogFailure("crashed");
+    }
+  }
+  // A crash during a commit leaves a partial frame.
+  ASSERT_TRUE(WriteFileAtomically(path, log + std::string(5000, 'x')));
+  EXPECT_EQ(CountRecords("crashed"), 40);
+}
+
+TEST_F(LogOwnershipTest, CrashAfterAnyCommitAroundACheckpointLeavesAnIntactStore) {
+  const std::unique_ptr<RecordStore> store = RecordStore::Open(root_ / "node").value();
+  uintmax_t log_size = 0;
+  // The log stops growing once a checkpoint has reset it.
+  for (int index = 0, reuse_count = 0; reuse_count < 3; ++index) {
+    ASSERT_LT(index, 500);
+    WriteRecords(*store, index, index + 1);
+    const uintmax_t size = fs::file_size(root_ / "node/records.db-wal");
+    if (std::exchange(log_size, size) == size) ++reuse_count;
+    if (size < uintmax_t{950} * 4096) continue;
+    CopyDirectory("node", "crashed");
+    ASSERT_EQ(CountRecords("crashed"), index + 1);
+  }
 }
 
 TEST_F(LogOwnershipTest, IntegrityCheckFindsADamagedPage) {

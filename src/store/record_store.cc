@@ -77,6 +77,7 @@ struct RecordStore::State {
       state.reset();
       return Open(path, key_path);
     }
+    SEQSPLIT_RETURN_IF_ERROR(state->database.CheckLogIsComplete());
     SEQSPLIT_ASSIGN_OR_RETURN(const int64_t version,
                               state->database.QueryInteger("PRAGMA user_version"));
     if (version > kSchemaVersion) {

@@ -300,6 +300,25 @@ def test_damaged_directory_is_refused_or_loses_only_the_damaged_records(
     assert list_record_ids(cluster) == response_ids
 
 
+def test_missing_write_ahead_log_is_refused_and_set_aside(start_cluster, tmp_path):
+    cluster = start_cluster()
+    response_ids = create_records(cluster.nodes[2], 2)
+    cluster.nodes[2].stop()
+    directory = Path(cluster.nodes[2].data_dir)
+    (directory / "records.db-wal").unlink()
+    for message in (
+        run_refused_restore(tmp_path / "new", directory),
+        cluster.run_command("merge", directory, check=False).stderr,
+    ):
+        assert "records.db-wal is missing or damaged" in message and "--accept-loss" in message
+    cluster.run_command("merge", directory, "--accept-loss")
+
+    cluster.start_node(cluster.nodes[2])
+    wait_until(lambda: list(directory.glob("set-aside/2*/records.db")))
+    wait_until(cluster.nodes[2].is_ready)
+    assert list_record_ids(cluster) == response_ids
+
+
 def test_unusable_inputs_are_refused_before_anything_is_written(
     stopped_cluster, start_cluster, tmp_path
 ):

@@ -369,6 +369,10 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A test restarted a node before it had exited](restart-before-exit.md)
 - [A section break took a clause number](section-break-took-a-number.md)
 - [A mail after a banner stayed in Base64](mail-after-a-banner.md)
+- [A killed parser reported a damaged file](killed-parser-blamed-the-file.md)
+- [A mail with lone carriage returns stayed encoded after a banner](mail-with-lone-carriage-returns.md)
+- [No message named faint PDF text](faint-text-was-not-named.md)
+- [A picture over a scan did not hide its OCR layer](picture-over-a-scan.md)
 - [A deleted space gave the redline warning](deleted-space-was-a-redline.md)
 - [A node could dump core, and a converter could stop it](process-settings.md)
 - [Two faults that the scenarios' seed had hidden](scenarios-depend-on-the-seed.md)

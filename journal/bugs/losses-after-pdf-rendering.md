@@ -20,6 +20,6 @@
 
 **Failed attempts.** A new OCR for any word on blank paper discarded 2 of 10 correct layers of Tesseract, and lost a table of contents whose dot leaders the layer had as letters. Searching eight rows back for a narrow gutter made a line of prose a table row. A tight black box behind a black "I" resembles an image of that letter, so a neighbouring glyph must be on an image too.
 
-**Still open.** A blurred or patterned picture over a scan does not hide its OCR layer: scanners also store a page as several overlapping pictures. Headings that almost touch are joined.
+**Still open.** Headings that almost touch are joined. A picture over a scan was [fixed later](picture-over-a-scan.md).
 
 **Tests.** In `tests/documents/`: `test_documents_pdf_visibility.py`, `test_documents_pdf_cells.py`, `test_documents_pdf_tables.py`, `test_documents_cascade.py` and `test_documents_warnings.py`.

@@ -147,11 +147,18 @@ def find_child_process(parent_id):
     return None
 
 
-def test_converter_reports_a_crash_of_its_parser_as_damage():
+@pytest.mark.parametrize(
+    ("signal_number", "expected_prefix"),
+    [
+        (signal.SIGSEGV, "The file is damaged"),
+        (signal.SIGKILL, "The document converter was killed by SIGKILL"),
+    ],
+)
+def test_converter_distinguishes_a_crashed_parser_from_a_killed_one(signal_number, expected_prefix):
     command = [BINARY_PATH.with_name("seqsplit-convert")]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as converter:
         # The parser is a child process, which waits for the file.
-        os.kill(wait_until(lambda: find_child_process(converter.pid)), signal.SIGKILL)
+        os.kill(wait_until(lambda: find_child_process(converter.pid)), signal_number)
         output, _ = converter.communicate()
     assert converter.returncode == 1
-    assert json.loads(output)["message"].startswith("The file is damaged")
+    assert json.loads(output)["message"].startswith(expected_prefix)

@@ -277,6 +277,14 @@ def test_mail_after_a_banner_is_decoded(banner):
     assert text.endswith("\nFrom: ana@example.com\n\nWe pay $4,200.")
 
 
+@pytest.mark.parametrize("banner", [b"Scanned\r", b"Scanned\n", b"Scanned\r\n\r\n"])
+def test_mail_with_lone_carriage_returns_after_a_banner_is_decoded(banner):
+    mail_bytes = b"\r".join(ENCODED_MAIL.splitlines()) + b"\r"
+    text = convert(banner + mail_bytes)["text"]
+    assert text.startswith("Scanned\n")
+    assert text.endswith("\nFrom: ana@example.com\n\nWe pay $4,200.")
+
+
 def test_text_after_a_quoted_mail_is_kept():
     assert "Ben disagrees" in convert(b"FYI\n" + ENCODED_MAIL + b"\r\nBen disagrees.\r\n")["text"]
 

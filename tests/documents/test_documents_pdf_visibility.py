@@ -2,7 +2,7 @@
 
 import pytest
 from document_support import convert, draw_pdf, scan_first_page
-from PIL import Image
+from PIL import Image, ImageDraw, ImageFilter
 from reportlab.lib.colors import toColor
 from reportlab.lib.utils import ImageReader
 from reportlab.pdfbase.pdfdoc import PDFArray, PDFDictionary, PDFName
@@ -224,3 +224,66 @@ def test_ocr_layer_with_letters_on_dot_leaders_is_kept():
         draw_contents(canvas, "cece", mode=3)
 
     assert "earlier OCR" in str(convert(draw_pdf(paint))["warnings"])
+
+
+def blur_amount(scan):
+    """Returns the blurred pixels of `scan` in COVER_BOX, and their bounds."""
+    bounds = [round(value * scan.width / 595) for value in (98, 842 - 611, 132, 842 - 596)]
+    return scan.convert("L").crop(bounds).filter(ImageFilter.GaussianBlur(scan.width / 250)), bounds
+
+
+@pytest.mark.parametrize("overlay_name", ["pattern", "label", "blur"])
+def test_image_overlay_hides_the_words_of_an_ocr_layer(overlay_name):
+    overlay = Image.new("L", (34, 15), 255)
+    if overlay_name == "pattern":
+        overlay.putdata([255 * (index % 4 < 2) for index in range(34 * 15)])
+    elif overlay_name == "label":
+        ImageDraw.Draw(overlay).text((0, 2), "HIDDEN")
+    else:
+        overlay, _ = blur_amount(scan_first_page(draw_pdf(draw_clauses_and_fee)))
+
+    def paint(canvas):
+        draw_scan(canvas, draw_clauses_and_fee)
+        draw_clauses_and_fee(canvas, mode=3)
+        canvas.drawImage(ImageReader(overlay), *COVER_BOX)
+
+    text = read_words(paint)
+    assert "876" not in text
+    assert text.startswith(" ".join(CLAUSE * 5))
+
+
+def test_scan_over_a_background_image_loses_no_word():
+    def paint(canvas):
+        canvas.drawImage(ImageReader(Image.new("L", (8, 8), 240)), 0, 0, 595, 842)
+        draw_scan(canvas, draw_clauses_and_fee)
+        draw_clauses_and_fee(canvas, mode=3)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee 9,876 due"])
+
+
+def test_scan_with_a_stencil_foreground_keeps_its_ocr_layer():
+    stencil = scan_first_page(draw_pdf(draw_clauses_and_fee)).convert("1")
+
+    def paint(canvas):
+        canvas.drawImage(ImageReader(Image.new("L", (8, 8), 240)), 0, 0, 595, 842)
+        canvas.addLiteral(
+            f"q 595 0 0 842 0 0 cm BI /W {stencil.width} /H {stencil.height} /IM true /F /AHx "
+            f"ID {stencil.tobytes().hex()}> EI Q"
+        )
+        draw_clauses_and_fee(canvas, mode=3)
+
+    document = convert(draw_pdf(paint))
+    assert "9,876" in document["text"]
+    assert "earlier OCR" in str(document["warnings"])
+
+
+@pytest.mark.parametrize("opacity", [0.005, 0.02, 0.05])
+def test_faint_text_has_a_warning_that_names_the_cause(opacity):
+    def paint(canvas):
+        draw_fee(canvas)
+        canvas.setFillGray(0, alpha=opacity)
+        canvas.drawString(100, 300, "VOID")
+
+    document = convert(draw_pdf(paint))
+    assert document["text"] == "Fee 9,876 due"
+    assert "too faint" in str(document["warnings"])

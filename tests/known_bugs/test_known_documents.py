@@ -1,13 +1,23 @@
 """The known issues in README.md that give the model a wrong text."""
 
 import pytest
-from document_support import convert, draw_pdf, export_with_libreoffice
+from document_support import (
+    build_docx,
+    build_paragraph,
+    convert,
+    draw_pdf,
+    export_with_libreoffice,
+    scan_first_page,
+)
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
 from documents.test_documents_pdf_cells import build_gapped_row_pdf
 from documents.test_documents_pdf_layout import draw_tick_between_lines
+from documents.test_documents_pdf_visibility import blur_amount, draw_clauses_and_fee
+from documents.test_documents_shapes import WHITE_BOX, build_anchor
 from known_issues import check_known_issue, mark_known_issue
+from reportlab.lib.utils import ImageReader
 
 
 @mark_known_issue("a color does not show whether it marks a deletion or an insertion")
@@ -90,3 +100,37 @@ def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
     document = convert(export_with_libreoffice([path], "pdf")[0])
     assert "DRAFT" in document["text"] or "watermark" in str(document["warnings"])
     check_known_issue("DRAFT" in document["text"], document["text"])
+
+
+@mark_known_issue("only a new OCR of every scan shows which of its words are illegible")
+def test_word_that_is_blurred_in_a_scan_is_omitted_from_its_ocr_layer():
+    scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
+    scan.paste(*blur_amount(scan))
+
+    def paint(canvas):
+        canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
+        draw_clauses_and_fee(canvas, mode=3)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue("876" not in text, text)
+
+
+@mark_known_issue("a Word file has no coordinates of its text")
+def test_docx_text_under_an_opaque_box_is_omitted():
+    body = build_paragraph(f"<w:r>{build_anchor(WHITE_BOX)}</w:r>", "$95,000")
+    document = convert(build_docx(build_paragraph("The price is") + body))
+    check_known_issue("95,000" not in document["text"], document["text"])
+
+
+@mark_known_issue("a label with a narrow gap has the drawing of a drop cap")
+def test_pdf_large_label_with_a_narrow_gap_stays_separate():
+    def paint(canvas):
+        canvas.setFontSize(36)
+        canvas.drawString(72, 686, "B")
+        canvas.setFontSize(12)
+        canvas.drawString(99, 700, "rent is due on the first day")
+        canvas.drawString(99, 686, "of each month of the term.")
+
+    document = convert(draw_pdf(paint))
+    assert "large letter" in str(document["warnings"])
+    check_known_issue(document["text"].startswith("B rent"), document["text"])

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "documents/converter/html/html_source.h"
 #include "documents/converter/mail/mail_source.h"
@@ -28,6 +29,18 @@ std::string NormalizeLines(const std::string& text) {
   }
   normalized.erase(normalized.find_last_not_of(" \t\n\f") + 1);
   return normalized.erase(0, normalized.find_first_not_of(" \t\n"));
+}
+
+// Replaces each run of "\r" that no "\n" follows by as many "\n".
+void ReplaceLoneCarriageReturns(std::string& text) {
+  bool precedes_line_feed = false;
+  for (char& code : std::views::reverse(text)) {
+    if (code != '\r') {
+      precedes_line_feed = code == '\n';
+    } else if (!precedes_line_feed) {
+      code = '\n';
+    }
+  }
 }
 
 // Office stores an encrypted DOCX in the old container format, as the stream EncryptedPackage.
@@ -81,6 +94,7 @@ Result<Document> ExtractCharacterFileText(std::string_view bytes, const std::str
                      ".fodt. Save it as .docx, .odt or PDF.");
   }
   if (IsMail(document.text)) return ExtractMailText(document.text, encoding);
+  ReplaceLoneCarriageReturns(document.text);
   if (!IsHtml(document.text) && HasEncodedMailPart(document.text))
     return ExtractTextWithMailSource(std::move(document), encoding);
   const bool has_wrong_label = !label.empty() && IsMisdecoded(bytes, document.text);

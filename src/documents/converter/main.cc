@@ -94,6 +94,12 @@ int SuperviseConversion(const std::string& text_encoding) {
   const int result_status = WIFEXITED(status) ? WEXITSTATUS(status) - kResultStatusOffset : -1;
   if (result_status == 0 || result_status == 1) return result_status;
   if (received.si_signo != SIGCHLD) return 1;
+  // A parser's own faults raise other signals, such as SIGSEGV and SIGABRT.
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) {
+    return PrintResult(MakeError(ErrorCode::kIoFailure,
+                                 "The document converter was killed by SIGKILL, as when the "
+                                 "machine is out of memory. Send the file again."));
+  }
   return PrintResult(
       MakeError(ErrorCode::kDataCorrupt,
                 "The file is damaged, or reading it needs more than {} MiB of memory.",

@@ -72,6 +72,7 @@ class DrawingRecorder : public OutputDev {
 
   void drawImageMask(GfxState* state, Object* reference, Stream* stream, int width, int height,
                      bool inverts, bool interpolates, bool is_inline) override {
+    drawing_.foreground_image_indexes.insert(drawing_.images.size());
     RecordImage(state, reference);
     OutputDev::drawImageMask(state, reference, stream, width, height, inverts, interpolates,
                              is_inline);
@@ -87,12 +88,12 @@ class DrawingRecorder : public OutputDev {
 
   void drawMaskedImage(GfxState* state, Object* reference, Stream*, int, int, GfxImageColorMap*,
                        bool, Stream*, int, int, bool, bool) override {
-    RecordImage(state, reference);
+    RecordImage(state, reference, /*has_binary_mask=*/true);
   }
 
   void drawSoftMaskedImage(GfxState* state, Object* reference, Stream*, int, int, GfxImageColorMap*,
-                           bool, Stream*, int, int, GfxImageColorMap*, bool) override {
-    RecordImage(state, reference);
+                           bool, Stream*, int, int, GfxImageColorMap* mask_colors, bool) override {
+    RecordImage(state, reference, /*has_binary_mask=*/mask_colors->getBits() == 1);
     // Chromium draws a wavy line as a thin strip of a pattern, whose tile is a large picture.
     const Rectangle& box = drawing_.images.back().second;
     const Rectangle tile = TransformPoint(state, 0, 0).GetUnion(TransformPoint(state, 1, 1));
@@ -127,7 +128,7 @@ class DrawingRecorder : public OutputDev {
   }
 
  private:
-  void RecordImage(GfxState* state, Object* reference) {
+  void RecordImage(GfxState* state, Object* reference, bool has_binary_mask = false) {
     Rectangle clip_box;
     state->getClipBBox(&clip_box.left, &clip_box.top, &clip_box.right, &clip_box.bottom);
     const Rectangle bounds = TransformPoint(state, 0, 0)
@@ -136,6 +137,9 @@ class DrawingRecorder : public OutputDev {
                                  .GetUnion(TransformPoint(state, 1, 0));
     drawing_.images.emplace_back(reference && reference->isRef() ? reference->getRefNum() : -1,
                                  bounds.GetIntersection(clip_box));
+    if (has_binary_mask &&
+        drawing_.images.back().second.GetArea() > drawing_.page_box.GetArea() / 2)
+      drawing_.foreground_image_indexes.insert(drawing_.images.size() - 1);
   }
 
   void AddPath(GfxState* state, bool is_filled) {

@@ -51,6 +51,8 @@ struct PdfDrawing {
   std::vector<TaggedRow> tagged_rows;
   std::vector<PdfSmallPath> small_paths;
   std::vector<std::pair<int, Rectangle>> images;  // With the object number, or -1 if inline.
+  // Indexes of `images` with a 1-bit mask, in which a scanner can store text over a background.
+  std::set<size_t> foreground_image_indexes;
   std::set<int> unmapped_font_ids;  // Fonts without usable Unicode values. `glyphs` omits them.
   int outline_segment_count = 0;    // Curves of filled paths, as in text converted to outlines.
   bool has_hidden_text = false;

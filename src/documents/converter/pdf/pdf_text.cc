@@ -31,6 +31,8 @@ constexpr int kMinOutlineSegmentCount = 150;  // About ten letters.
 constexpr int kMaxReaderThreadCount = 4;
 // Progress reports replace the caller's timeout by one for each page.
 constexpr std::chrono::seconds kProgressInterval(3), kRenderingTimeout(300);
+constexpr char kHiddenTextWarning[] =
+    "Text that is too faint, covered or invisible was left out on these pages";
 
 thread_local int syntax_error_count = 0;
 
@@ -286,8 +288,7 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
     }
     if (is_damaged)
       add_warning("These pages are damaged, so answers may not cover all of their text");
-    if (drawing.has_hidden_text)
-      add_warning("Text that is covered or invisible was left out on these pages");
+    if (drawing.has_hidden_text) add_warning(kHiddenTextWarning);
     if (drawing.has_ambiguous_line)
       add_warning("A line crosses text that is read as current, on these pages");
     if (drawing.has_ocr_layer)
@@ -356,8 +357,11 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
   RenderDocumentMarks(document);
   AppendEmbeddedFiles(document, *pdf);
   if (document.text == "\n") {
-    return MakeError(ErrorCode::kUnsupported,
-                     "The PDF is a scan without legible text, or is blank.");
+    return MakeError(
+        ErrorCode::kUnsupported, "{}",
+        page_numbers_by_warning.contains(kHiddenTextWarning)
+            ? "The PDF has no legible text: its text is too faint, covered or invisible."
+            : "The PDF is a scan without legible text, or is blank.");
   }
   return document;
 }

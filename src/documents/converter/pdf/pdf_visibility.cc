@@ -22,6 +22,17 @@ bool IsOcrLayerGlyph(const PaintedGlyph& painted, const PdfDrawing& drawing) {
          });
 }
 
+// Returns whether an image other than a scan's foreground is painted over another image at `point`.
+bool HasImageOverlay(const Rectangle& point, const PdfDrawing& drawing) {
+  bool has_earlier_image = false;
+  for (size_t index = 0; index < drawing.images.size(); ++index) {
+    if (!drawing.images[index].second.ContainsCenter(point)) continue;
+    if (has_earlier_image && !drawing.foreground_image_indexes.contains(index)) return true;
+    has_earlier_image = true;
+  }
+  return false;
+}
+
 bool HasOcrLayer(std::span<const PaintedGlyph> glyphs, const PdfDrawing& drawing) {
   size_t glyph_count = 0;
   std::set<long> line_positions;
@@ -46,7 +57,7 @@ bool AreAdjacent(const PdfGlyph& left, const PdfGlyph& right) {
 // An OCR layer paints nothing, so its words count as visible unless they are covered or on blank
 // paper. Its glyph positions are approximate, so one glyph is no evidence. Returns false, and
 // leaves `is_visible` unchanged, if many words are on blank paper: only a new OCR can tell whether
-// they were erased or the layer is misaligned.
+// they were erased or the layer is misaligned. The same holds for a word under a non-uniform image.
 bool MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
                          const PdfDrawing& drawing, std::vector<bool>& is_visible) {
   constexpr size_t kMinHiddenRunLength = 3;
@@ -83,6 +94,9 @@ bool MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
     }
     const std::ranges::subrange word(result.begin() + begin, result.begin() + end);
     if (hidden_balance > 0) std::fill(word.begin(), word.end(), false);
+    for (size_t index = begin; index < end; ++index) {
+      if (result[index] && HasImageOverlay(glyphs[index].glyph.GetCenter(), drawing)) return false;
+    }
     ++word_count;
     blank_word_count += !has_cover && std::ranges::count(word, false) > 0;
   }

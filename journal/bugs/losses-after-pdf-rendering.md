@@ -13,6 +13,7 @@
 | A tagged row read "Invoice date: Due date:", and then both dates | No | Only amounts showed several rows in one cell | Any list beside as many lines keeps its printed lines |
 | A value moved into the next column | No | An amount in the first row was paired with it as a heading | Amounts other than years count as values |
 | A statement's credit joined its balance | Yes | A narrow gutter needed two adjacent full rows | Two numbers in separate text objects, with a gap but no space character, are two cells |
+| "Money paid out Money paid in" headed both of its columns | Not checked | The same | A heading with one text object above each of its columns is divided |
 | An `.mht` file lost white text | Yes | Chromium saves a variable's background as empty declarations | An empty `background-image` is an unknown image |
 | A red sentence or unsigned red amount had no warning | No | It counted as emphasis | It has one: it can be a deleted clause, or a negative amount in a spreadsheet's format |
 
@@ -20,6 +21,6 @@
 
 **Failed attempts.** A new OCR for any word on blank paper discarded 2 of 10 correct layers of Tesseract, and lost a table of contents whose dot leaders the layer had as letters. Searching eight rows back for a narrow gutter made a line of prose a table row. A tight black box behind a black "I" resembles an image of that letter, so a neighbouring glyph must be on an image too.
 
-**Still open.** Headings that almost touch are joined. A picture over a scan was [fixed later](picture-over-a-scan.md).
+A picture over a scan was [fixed later](picture-over-a-scan.md).
 
 **Tests.** In `tests/documents/`: `test_documents_pdf_visibility.py`, `test_documents_pdf_cells.py`, `test_documents_pdf_tables.py`, `test_documents_cascade.py` and `test_documents_warnings.py`.

@@ -16,7 +16,7 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A blur or pattern in a scan's own pixels or 1-bit masks | Only a new OCR of every scan would show it ([picture-over-a-scan.md](picture-over-a-scan.md)) |
 | Word text under an opaque box | The covered words are unknown without a layout ([text-under-a-box.md](text-under-a-box.md)). The warning's estimate includes any filled text box within 70 lines, so a refusal or an omission on it would affect ordinary contracts. A refusal for only a wide opaque shape over its own paragraph's first line is not attempted |
 | A large label with a narrow gap | It has the drawing of a drop cap, and "B rent" and "Brent" are both text ([drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
-| Headings that almost touch; a court caption above signature blocks | Not attempted, and without tests |
+| A court caption above signature blocks | The parties' names above their blocks have the same drawing, and need that order. No word is lost, and each block stays whole. Without a test |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
 | White text in a file with a paint that can be behind it | The painting order and the scope of a fill exclude the other paints. The rest needs the coordinates of text, and so a layout engine ([unrelated-paint-exposed-white-text.md](unrelated-paint-exposed-white-text.md)) |

@@ -283,3 +283,22 @@ def draw_cells(canvas, rows, x_positions):
 def test_values_of_sparse_rows_stay_in_their_columns(rows, x_positions):
     text = convert(draw_pdf(lambda canvas: draw_cells(canvas, rows, x_positions)))["text"]
     assert text.splitlines() == [f"| {' | '.join(row)} |" for row in rows]
+
+
+def test_headings_that_almost_touch_keep_their_columns_above_sparse_rows():
+    rows = [
+        ("Date", "Money paid out", "Money paid in", "Balance"),
+        ("1 May", "20.00", "", "80.00"),
+        ("2 May", "", "35.00", "115.00"),
+        ("3 May", "10.00", "", "105.00"),
+    ]
+
+    def paint_page(canvas):
+        canvas.setFont("Helvetica", 10)
+        right_edges = (100, 300, 304 + canvas.stringWidth(rows[0][2]), 480)
+        for row_index, row in enumerate(rows):
+            for right_edge, text in zip(right_edges, row, strict=True):
+                canvas.drawRightString(right_edge, 700 - 14 * row_index, text)
+
+    expected_lines = [f"| {' | '.join(row)} |" for row in rows]
+    assert convert(draw_pdf(paint_page))["text"].splitlines() == expected_lines

@@ -48,21 +48,6 @@ bool HasWordSpaceAfter(const Word& word) {
   return word.has_space_after && word.gap_before_space < kMinSpaceEm * word.font_size;
 }
 
-// Splits `row` between text objects that no word space separates.
-std::vector<Phrase> SplitTextObjects(const TextRow& row) {
-  std::vector<Phrase> phrases;
-  for (size_t begin = 0, end = 1; end <= row.size(); ++end) {
-    if (end == row.size() || GetGapEm(row[end - 1], row[end]) >= 1 ||
-        (!HasWordSpaceAfter(row[end - 1]) &&
-         row[end - 1].text_object_index != row[end].text_object_index &&
-         CanSeparateCells(row[end - 1], row[end]))) {
-      phrases.emplace_back(&row[begin], end - begin);
-      begin = end;
-    }
-  }
-  return phrases;
-}
-
 bool AreAdjacent(const TextRow& first, const TextRow& second) {
   return std::abs(first[0].box.bottom - second[0].box.bottom) <=
          kMaxRowPitchEm * second[0].font_size;
@@ -127,6 +112,20 @@ std::optional<std::vector<size_t>> FitGutters(const TextRow& row, std::vector<Re
 }
 
 }  // namespace
+
+std::vector<Phrase> SplitTextObjects(const TextRow& row) {
+  std::vector<Phrase> phrases;
+  for (size_t begin = 0, end = 1; end <= row.size(); ++end) {
+    if (end == row.size() || GetGapEm(row[end - 1], row[end]) >= 1 ||
+        (!HasWordSpaceAfter(row[end - 1]) &&
+         row[end - 1].text_object_index != row[end].text_object_index &&
+         CanSeparateCells(row[end - 1], row[end]))) {
+      phrases.emplace_back(&row[begin], end - begin);
+      begin = end;
+    }
+  }
+  return phrases;
+}
 
 void MarkNarrowCells(std::vector<Word>& words, bool has_long_text_objects) {
   const std::vector<TextRow> rows = GroupRows(words);

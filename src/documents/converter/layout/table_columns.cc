@@ -3,6 +3,7 @@
 #include <functional>
 #include <regex>
 
+#include "documents/converter/layout/narrow_cells.h"
 #include "documents/converter/layout/paragraphs.h"
 
 namespace seqsplit {
@@ -97,6 +98,25 @@ std::vector<size_t> ListSpannedColumns(const Cell& cell, bool is_heading,
       indexes, {}, [&](size_t index) { return columns[index].GetIntersection(box).GetWidth(); })};
 }
 
+// Headings that almost touch are one cell, with a text object for each column that it spans.
+CellRow SplitHeadings(const CellRow& row, const std::vector<Rectangle>& columns) {
+  CellRow headings;
+  for (const Cell& cell : row) {
+    CellRow parts;
+    std::vector<size_t> part_columns;
+    for (const auto words : SplitTextObjects(cell[0])) {
+      parts.push_back({{words.begin(), words.end()}});
+      std::ranges::copy(ListSpannedColumns(parts.back(), /*is_heading=*/true, columns),
+                        std::back_inserter(part_columns));
+    }
+    if (cell.size() > 1 || part_columns.size() != parts.size() ||
+        std::ranges::adjacent_find(part_columns) != part_columns.end())
+      parts = {cell};
+    std::ranges::move(parts, std::back_inserter(headings));
+  }
+  return headings;
+}
+
 }  // namespace
 
 bool FitColumns(std::vector<Rectangle>& columns, std::span<const CellRow> rows) {
@@ -120,10 +140,9 @@ ColumnLayout AssignColumns(std::span<const CellRow> rows, std::vector<Rectangle>
       has_headings ? FindColumns(rows) : ColumnLayout{.columns = std::move(columns)};
   for (const CellRow& row : rows) {
     std::vector<std::string>& texts = layout.cells.rows.emplace_back(layout.columns.size());
-    for (const Cell& cell : row) {
-      const auto indexes =
-          ListSpannedColumns(cell, has_headings && &row == rows.data(), layout.columns);
-      for (const size_t index : indexes)
+    const bool is_heading = has_headings && &row == rows.data();
+    for (const Cell& cell : is_heading ? SplitHeadings(row, layout.columns) : row) {
+      for (const size_t index : ListSpannedColumns(cell, is_heading, layout.columns))
         texts[index] += (texts[index].empty() ? "" : " ") + FormatCell(cell);
     }
   }

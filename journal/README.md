@@ -86,6 +86,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Sharing the cluster among people](fair-share.md)
 - [Bulk work](bulk-work.md)
 - [Measuring a node's spare CPU](spare-cpu.md)
+- [Nodes whose prefills are erratic](erratic-nodes.md)
 - [Gathering short sessions on few machines](gathering-short-sessions.md)
 - [Moving attention heads to another node](head-scheduling.md)
 - [Streams yield before a request is refused](urgent-prefills.md)
@@ -94,6 +95,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 - [Transport between nodes](transport.md)
 - [Measuring each node's link](link-measurement.md)
+- [Zones: shared channels and uplinks](zones.md)
 - [Links under load](links-under-load.md)
 - [A round trip that rises while a connection is open](rising-round-trip.md)
 - [Addresses and certificates](addresses-and-certificates.md)

@@ -2,6 +2,7 @@
 #include <future>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/file.h"
 #include "base/json_fields.h"
@@ -12,6 +13,7 @@
 #include "cli/model_options.h"
 #include "cluster/planner/capacity.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/zones/zone_setting.h"
 #include "plan/weight_agreement.h"
 
 namespace seqsplit {
@@ -27,6 +29,7 @@ struct CapacityOptions {
   std::string status_path;
   int machine_count = 0;
   MachineOptions machines;
+  std::vector<std::string> zones;  // By machine. Two zones of one machine are joined by "+".
   std::optional<double> selection_floor;
   int deadline_ms = 4000;
   Traffic traffic;
@@ -63,21 +66,7 @@ Result<ClusterView> ApplyClusterStatus(const CLI::App& parser, CapacityOptions& 
       }
     }
   }
-  ClusterView view;
-  for (const JsonFields& node : status.GetObjects("nodes")) {
-    view.nodes[node.Get<std::string>("id")] = {
-        .is_reachable = node.Get<bool>("is_reachable"),
-        .is_draining = node.Get<bool>("is_draining"),
-        .can_compute = node.Get<bool>("can_compute"),
-        .thread_count = node.Get<int>("thread_count"),
-        .operations_per_second = node.Get<double>("operations_per_second"),
-        .memory_bytes_per_second = node.Get<double>("memory_bytes_per_second"),
-        .decode_time_factor = node.Get<double>("decode_time_factor", 1),
-        .send_bits_per_second = node.Get<double>("send_bits_per_second"),
-        .receive_bits_per_second = node.Get<double>("receive_bits_per_second"),
-        .round_trip_time = ConvertToDuration(node.Get<double>("round_trip_ms") / 1e3),
-        .memory_budget_bytes = node.Get<int64_t>("memory_budget_bytes")};
-  }
+  ClusterView view = ReadMachines(status);
   SEQSPLIT_RETURN_IF_ERROR(status.GetStatus());
   std::erase_if(view.nodes, [](const auto& entry) { return !entry.second.AcceptsTasks(); });
   if (view.nodes.empty()) {
@@ -193,6 +182,12 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
 }
 
 Status PredictCapacity(const CLI::App& parser, CapacityOptions options) {
+  for (const std::string& zones : options.zones) {
+    std::vector<std::string> values;
+    for (const auto value : std::views::split(zones, '+'))
+      values.emplace_back(value.begin(), value.end());
+    SEQSPLIT_ASSIGN_OR_RETURN(options.machines.topologies.emplace_back(), ParseZoneSetting(values));
+  }
   SEQSPLIT_ASSIGN_OR_RETURN(const ClusterView machines,
                             options.status_path.empty()
                                 ? DescribeMachines(options.machines, options.model.thread_count)
@@ -254,6 +249,11 @@ void AddMachineOptions(CLI::App& parser, CapacityOptions& options) {
                   "Memory bandwidth; default: that of this host");
   add_description("--memory-budget-gb", options.machines.memory_budget_gigabytes,
                   "Memory for context on each machine; default: no limit");
+  parser
+      .add_option("--zones", options.zones,
+                  "Each machine's --zone values, as in none,floor2=1000,floor2=1000+wifi:east=300")
+      ->delimiter(',')
+      ->excludes(status);
   parser.add_option("--machines", options.machine_count, "Repeat the machines up to this count")
       ->check(CLI::Range(1, kMaxSizedMachineCount));
 }

@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/network_summary.h"
 #include "cli/node_options.h"
 #include "cli/release_summary.h"
 #include "cluster/replication/store_directory.h"
@@ -321,6 +322,8 @@ void CheckCluster(Report& report, const ClientOptions& options,
     if (node["stores_records"])
       (node["is_reachable"] ? storage_machines : absent_machines).insert(node["machine_id"]);
   }
+  for (const auto& [subject, problem] : ListNetworkFindings(*status))
+    Report::RecommendCheck(problem.empty(), subject, problem);
   if (absent_machines.size() >= kReplicaCount) {
     report.RequireCheck(false, "record copies",
                         fmt::format("{} storage machines are down, and a record is on only {}, so "

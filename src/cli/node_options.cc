@@ -11,6 +11,7 @@
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
 #include "cli/toml_options.h"
+#include "cluster/zones/zone_setting.h"
 #include "model/model.h"
 #include "node/host/machine_id.h"
 #include "node/storage/state_file.h"
@@ -126,6 +127,9 @@ void NodeOptions::AddOptions(CLI::App& parser) {
 void NodeOptions::AddNetworkOptions(CLI::App& parser) {
   parser.add_option("--peer-listen", peer_listen_address, "Address to listen on for other nodes")
       ->check(CheckListenAddress);
+  parser.add_option("--zone", settings.zones,
+                    "Shared capacity in front of this node: NAME[=MBIT] for a floor's uplink, "
+                    "wifi:NAME[=MBIT] for a channel, or none; default: measured");
   parser.add_option("--peer-address", peer_address, "HOST:PORT under which other nodes reach it")
       ->check(CheckAddress);
   parser.add_option("--seed", settings.seed_addresses, "HOST:PORT of another node; repeatable")
@@ -222,6 +226,7 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
     return MakeError(ErrorCode::kInvalidArgument,
                      "--certificate-file and --private-key-file must be given together");
   }
+  SEQSPLIT_RETURN_IF_ERROR(ParseZoneSetting(settings.zones));
   NodeSettings result = settings;
   if (secret.size() < kMinSecretLength) {
     return MakeError(ErrorCode::kInvalidArgument,

@@ -68,6 +68,7 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
   report_.set_weights_digest(settings.weights_digest);
   report_.set_has_converted_weights(settings.has_converted_weights);
   report_.set_is_well_connected(true);
+  *report_.mutable_zones() = settings.zones;
   report_.set_thread_count(settings.thread_count);
   report_.set_interleaves_decode(settings.interleaves_decode);
   report_.set_send_bits_per_second(settings.send_bits_per_second);
@@ -84,7 +85,6 @@ void Membership::HandleTick() {
   }
   failure_detector_.RecordTick();
   for (const auto& [node, peer] : peers_) UpdateReachability(node, peer);
-  compute_rate_.ExpireLowRate(context_.now);
   UpdateOwnView();
   UpdateConnectivity();
   SelectScheduler();
@@ -131,6 +131,7 @@ void Membership::HandleInput(MembershipInput input) {
             report_.set_send_bits_per_second(rates.send_bits_per_second);
             report_.set_receive_bits_per_second(rates.receive_bits_per_second);
           },
+          [&](const ZonesAssigned& assigned) { *report_.mutable_zones() = assigned.zones; },
           [&](const CpuShareMeasured& measured) { compute_rate_.SetCpuShare(measured.cpu_share); },
           [&](const MemoryBudgetChanged& changed) {
             report_.set_memory_budget_bytes(changed.budget_bytes);
@@ -169,7 +170,7 @@ void Membership::NoteActivity(const NodeId& peer) {
 }
 
 void Membership::SetWorkerLoad(const WorkerLoad& load) {
-  compute_rate_.NoteMeasuredRate(load.operations_per_second, context_.now);
+  compute_rate_.AddSample(load.latest_prefill);
   has_unreported_load_ |= load.generating_session_count != report_.generating_session_count() ||
                           load.memory_reserved_bytes != report_.memory_reserved_bytes() ||
                           load.prefill_backlog.count() > report_.prefill_backlog_us();
@@ -271,7 +272,9 @@ void Membership::UpdateReachability(const NodeId& node, const Peer& peer) {
 
 void Membership::UpdateConnectivity() {
   std::vector<double> link_rates;
+  report_.clear_unreachable_peers();
   for (const auto& [node, view] : view_.nodes) {
+    if (!view.is_reachable) report_.add_unreachable_peers(node);
     if (view.is_reachable) link_rates.push_back(GetLinkRate(view));
   }
   report_.set_reaches_majority(2 * link_rates.size() > view_.nodes.size());
@@ -295,6 +298,7 @@ void Membership::UpdateOwnView() {
   report_.set_memory_bytes_per_second(unshared_memory_bytes_per_second_ *
                                       compute_rate_.GetCpuShare());
   report_.set_operations_per_second(compute_rate_.GetOperationsPerSecond());
+  report_.set_slow_prefill_count(compute_rate_.GetSlowPrefillCount());
   std::vector<const wire::NodeReport*> peer_reports;
   for (const auto& [node, peer] : peers_) {
     if (IsAudible(peer)) peer_reports.push_back(&peer.report);

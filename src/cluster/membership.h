@@ -32,6 +32,7 @@ struct MembershipSettings {
   // The persisted result of Membership::ListMembers. One other member is enough to learn the rest.
   std::vector<wire::Member> known_members;
 
+  wire::NodeZones zones;
   int thread_count = 1;
   bool interleaves_decode = false;
   int64_t memory_budget_bytes = 0;
@@ -45,6 +46,10 @@ struct MembershipSettings {
 struct LinkRatesMeasured {
   double send_bits_per_second = 0;
   double receive_bits_per_second = 0;
+};
+
+struct ZonesAssigned {
+  wire::NodeZones zones;
 };
 
 // The share of this node's threads' time, in (0, 1], that other programs leave to it.
@@ -76,8 +81,9 @@ struct DrainRequested {
   bool is_draining = true;
 };
 
-using MembershipInput = std::variant<LinkRatesMeasured, CpuShareMeasured, MemoryBudgetChanged,
-                                     PeerConnected, PeerActive, PeerRefused, DrainRequested>;
+using MembershipInput =
+    std::variant<LinkRatesMeasured, ZonesAssigned, CpuShareMeasured, MemoryBudgetChanged,
+                 PeerConnected, PeerActive, PeerRefused, DrainRequested>;
 
 // The member list, each member's reachability and the choice of scheduler, all from heartbeats
 // between every pair of members. A peer becomes reachable only after its member list has been

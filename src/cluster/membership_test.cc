@@ -314,14 +314,22 @@ TEST_F(MembershipTest, ComputeRateFollowsCpuShareAndMeasuredPrefills) {
   membership.HandleInput(CpuShareMeasured{0.5});
   EXPECT_EQ(get_rate(), 500);
   // A prefill that beats the estimate of the share does not imply a faster idle machine.
-  membership.SetWorkerLoad({.operations_per_second = 900});
+  int compute_ms = 1000;
+  const auto add_prefill = [&](double rate) {
+    membership.SetWorkerLoad({.latest_prefill = {rate, milliseconds(++compute_ms)}});
+  };
+  add_prefill(900);
   membership.HandleInput(CpuShareMeasured{1});
   EXPECT_EQ(get_rate(), 1000);
-  // A node that one slow prefill keeps out of all plans is tried again.
-  membership.SetWorkerLoad({.operations_per_second = 100});
+  // One slow prefill moves the mean. After a second, fast ones count only once they prevail.
+  add_prefill(100);
+  EXPECT_EQ(get_rate(), 640);
+  add_prefill(200);
+  for (int index = 0; index < 6; ++index) add_prefill(1000);
   EXPECT_EQ(get_rate(), 100);
-  RunFor(milliseconds(31000));
-  EXPECT_EQ(get_rate(), 1000);
+  EXPECT_EQ(GetView("a").nodes.at("b").slow_prefill_count, 2);
+  add_prefill(1000);
+  EXPECT_GT(get_rate(), 950);
 }
 
 }  // namespace

@@ -13,6 +13,24 @@ float SanitizeRate(float rate) { return std::isfinite(rate) && rate > 0 ? rate :
 
 }  // namespace
 
+NodeTopology DecodeZones(const wire::NodeZones& zones) {
+  return {.channel = {zones.channel(), SanitizeRate(zones.channel_bits_per_second())},
+          .site = {zones.site(), SanitizeRate(zones.site_bits_per_second())},
+          .source = wire::NodeZones::Source_IsValid(zones.source())
+                        ? static_cast<ZoneSource>(zones.source())
+                        : ZoneSource::kUnknown};
+}
+
+wire::NodeZones EncodeZones(const NodeTopology& topology) {
+  wire::NodeZones zones;
+  zones.set_source(static_cast<wire::NodeZones::Source>(topology.source));
+  zones.set_channel(topology.channel.name);
+  zones.set_channel_bits_per_second(topology.channel.bits_per_second);
+  zones.set_site(topology.site.name);
+  zones.set_site_bits_per_second(topology.site.bits_per_second);
+  return zones;
+}
+
 void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_report,
                 NodeView& view) {
   view.incarnation = report.incarnation();
@@ -24,11 +42,15 @@ void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_repo
   view.thread_count = report.thread_count();
   view.interleaves_decode = report.interleaves_decode();
   view.operations_per_second = SanitizeRate(report.operations_per_second());
+  view.slow_prefill_count = report.slow_prefill_count();
   view.memory_bytes_per_second = SanitizeRate(report.memory_bytes_per_second());
   view.decode_time_factor =
       SanitizeRate(report.decode_time_factor()) > 0 ? report.decode_time_factor() : 1;
   view.send_bits_per_second = SanitizeRate(report.send_bits_per_second());
   view.receive_bits_per_second = SanitizeRate(report.receive_bits_per_second());
+  view.topology = DecodeZones(report.zones());
+  view.topology.unreachable_peers = {report.unreachable_peers().begin(),
+                                     report.unreachable_peers().end()};
   view.prefill_backlog = Duration(report.prefill_backlog_us());
   view.generating_session_count = report.generating_session_count();
   view.generating_context_token_count = report.generating_context_token_count();

@@ -7,6 +7,10 @@
 
 namespace seqsplit {
 
+// These omit NodeTopology::unreachable_peers.
+NodeTopology DecodeZones(const wire::NodeZones& zones);
+wire::NodeZones EncodeZones(const NodeTopology& topology);
+
 // Copies what a node reports about itself into its entry of the view. The node can compute for this
 // one only if it has the engine hash of `own_report`, and undisputed weights.
 void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_report, NodeView& view);

@@ -14,6 +14,9 @@ namespace seqsplit {
 // A lower link rate is no measurement.
 inline constexpr double kMinBitsPerSecond = 1e6;
 
+// A node with this many slow prefills is erratic, and reports the rate of the slowest.
+inline constexpr int kErraticSlowPrefillCount = 2;
+
 // The parts of a node's memory that decide whether it can take a session; see
 // spans/memory_ledger.h.
 struct SessionMemory {
@@ -36,11 +39,13 @@ struct SessionMemory {
 
 // A set of nodes behind one shared capacity.
 struct Zone {
-  std::string name;  // Empty for none.
-  double bits_per_second = 0;
+  std::string name;            // Empty for none.
+  double bits_per_second = 0;  // 0 stands for the highest link rate of its nodes.
 
   bool operator==(const Zone&) const = default;
 };
+
+enum class ZoneSource : uint8_t { kConfigured, kUnknown, kMeasured };
 
 // Where a node is in the network.
 struct NodeTopology {
@@ -48,8 +53,8 @@ struct NodeTopology {
   Zone channel;
   // A floor or a building. Its full-duplex uplink carries what its nodes exchange with others.
   Zone site;
-  bool accepts_connections = true;  // False behind NAT or a firewall.
-  std::set<NodeId> unreachable_peers;
+  ZoneSource source = ZoneSource::kConfigured;
+  std::set<NodeId> unreachable_peers;  // Members only.
 
   bool operator==(const NodeTopology&) const = default;
 };
@@ -67,10 +72,12 @@ struct NodeView {
   bool can_compute = false;    // It has loaded this node's model, with the same numerics version.
   std::string url;             // Its HTTP API.
   uint64_t sampling_defaults_hash = 0;
+  NodeId parent;  // Only of a worker node: the storage node that relays all that it sends.
 
   int thread_count = 1;
   // The rate of int8 operations of its prefills now, after other programs take their share.
   double operations_per_second = 0;
+  int slow_prefill_count = 0;  // Of its last eight prefills.
   double memory_bytes_per_second = 0;
   // How many times the time that these rates imply its recent decode steps took.
   double decode_time_factor = 1;
@@ -92,6 +99,9 @@ struct NodeView {
 
   bool AcceptsTasks() const { return is_reachable && can_compute && !is_draining; }
   double GetLinkRate() const { return std::min(send_bits_per_second, receive_bits_per_second); }
+  double GetZoneRate(const Zone& zone) const {
+    return zone.bits_per_second > 0 ? zone.bits_per_second : GetLinkRate();
+  }
 };
 
 struct ClusterView {
@@ -103,12 +113,8 @@ struct ClusterView {
 
   // Returns whether two members can exchange messages with each other.
   bool CanConnect(const NodeId& first, const NodeId& second) const {
-    const NodeTopology& first_topology = nodes.at(first).topology;
-    const NodeTopology& second_topology = nodes.at(second).topology;
-    return first == second ||
-           ((first_topology.accepts_connections || second_topology.accepts_connections) &&
-            !first_topology.unreachable_peers.contains(second) &&
-            !second_topology.unreachable_peers.contains(first));
+    return !nodes.at(first).topology.unreachable_peers.contains(second) &&
+           !nodes.at(second).topology.unreachable_peers.contains(first);
   }
 
   bool IsReachable(const NodeId& node) const {
@@ -147,9 +153,17 @@ struct ClusterView {
   }
 };
 
+struct PrefillSample {
+  double operations_per_second = 0;
+  Duration compute_time{0};
+  Instant end_time;
+
+  bool operator==(const PrefillSample&) const = default;
+};
+
 // What a node's worker reports about itself in heartbeats.
 struct WorkerLoad {
-  double operations_per_second = 0;  // Measured on recent prefills; 0 before the first.
+  PrefillSample latest_prefill;  // Empty before the first.
   double decode_time_factor = 1;
   Duration prefill_backlog{0};
   int generating_session_count = 0;

@@ -3,6 +3,21 @@
 #include <nlohmann/json.hpp>
 
 namespace seqsplit {
+namespace {
+
+nlohmann::json FormatZones(const NodeTopology& topology) {
+  constexpr std::array kSourceNames = {"configured", "unknown", "measured"};
+  const auto format_zone = [](const Zone& zone) {
+    return zone.name.empty()
+               ? nlohmann::json()
+               : nlohmann::json{{"name", zone.name}, {"bits_per_second", zone.bits_per_second}};
+  };
+  return {{"source", kSourceNames.at(static_cast<size_t>(topology.source))},
+          {"channel", format_zone(topology.channel)},
+          {"site", format_zone(topology.site)}};
+}
+
+}  // namespace
 
 nlohmann::json FormatViewJson(const ClusterView& view) {
   nlohmann::json nodes = nlohmann::json::array();
@@ -20,6 +35,9 @@ nlohmann::json FormatViewJson(const ClusterView& view) {
                      {"decode_time_factor", node.decode_time_factor},
                      {"send_bits_per_second", node.send_bits_per_second},
                      {"receive_bits_per_second", node.receive_bits_per_second},
+                     {"zones", FormatZones(node.topology)},
+                     {"unreachable_peers", node.topology.unreachable_peers},
+                     {"slow_prefill_count", node.slow_prefill_count},
                      {"round_trip_ms", static_cast<double>(node.round_trip_time.count()) / 1e3},
                      {"prefill_backlog_ms", node.prefill_backlog.count() / 1000},
                      {"generating_session_count", node.generating_session_count},

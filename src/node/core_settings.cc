@@ -8,6 +8,8 @@
 #include "base/crypto.h"
 #include "base/resource_limits.h"
 #include "base/time_zone.h"
+#include "cluster/node_report.h"
+#include "cluster/zones/zone_setting.h"
 #include "engine/interleaved_decode.h"
 #include "engine/memory_pools.h"
 #include "net/certificate.h"
@@ -91,6 +93,16 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   SEQSPLIT_ASSIGN_OR_RETURN(membership.key_fingerprint, ComputeKeyFingerprint(assets.private_key));
   core.admission = BuildAdmissionSettings(membership.key_fingerprint, settings.secret, state);
   membership.known_members = {state.members().begin(), state.members().end()};
+  SEQSPLIT_ASSIGN_OR_RETURN(NodeTopology topology, ParseZoneSetting(settings.zones));
+  const auto is_local = [](const std::string& seed) {
+    return IsLoopbackHost(ParseHostPort(seed).value_or(HostPort()).host);
+  };
+  // A survey over loopback would measure the processors.
+  if (settings.zones.empty() &&
+      !(settings.stores_records && IsLoopbackHost(settings.peer_address.host)) &&
+      std::ranges::none_of(settings.seed_addresses, is_local))
+    topology.source = ZoneSource::kUnknown;
+  membership.zones = EncodeZones(topology);
   membership.thread_count = settings.thread_count;
   membership.interleaves_decode = CanInterleaveDecode(core.planner.model, settings.thread_count);
   membership.memory_budget_bytes = memory_budget.session_bytes;

@@ -36,6 +36,7 @@
 #include "node/peers/memory_limit_exchange.h"
 #include "node/peers/protocol_activation.h"
 #include "node/peers/vocabulary_exchange.h"
+#include "node/peers/zone_surveyor.h"
 #include "node/storage/set_aside_monitor.h"
 #include "node/storage/store_retry.h"
 #include "node/storage/store_set_aside.h"
@@ -120,6 +121,9 @@ class RunningNode final : public Node {
     prober_ = std::make_unique<LinkProber>(
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
+    surveyor_ = std::make_unique<ZoneSurveyor>(
+        event_loop_.get_executor(), *network_, driver_->GetView(), *prober_,
+        [this](ZonesAssigned zones) { driver_->ApplyInput(MembershipInput(std::move(zones))); });
     embedding_exchange_ = std::make_unique<EmbeddingExchange>(event_loop_, *network_,
                                                               driver_->GetView(), *selection_);
     const auto is_admitted = std::bind_front(&NodeCore::IsAdmitted, &driver_->GetCore());
@@ -487,6 +491,7 @@ class RunningNode final : public Node {
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<CoreDriver> driver_;
   std::unique_ptr<LinkProber> prober_;
+  std::unique_ptr<ZoneSurveyor> surveyor_;
   std::unique_ptr<EmbeddingExchange> embedding_exchange_;
   std::unique_ptr<PeerClient> client_;
   std::unique_ptr<ModelUpdater> model_updater_;

@@ -23,6 +23,7 @@ struct NodeSettings {
   HostPort peer_address;
   bool is_peer_address_detected = false;  // It is an interface's address, which can change.
   std::vector<std::string> seed_addresses;
+  std::vector<std::string> zones;  // See ParseZoneSetting. If it is empty, they are measured.
   std::string secret;
   std::string url;
   // The names for this node's certificate from the cluster CA, the URL's first. Empty if it needs

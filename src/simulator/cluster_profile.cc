@@ -6,6 +6,8 @@ namespace seqsplit::simulator {
 
 using namespace std::chrono_literals;
 
+constexpr double kChannelBitsPerSecond = 300e6;
+
 ClusterProfile DrawClusterProfile(Environment& environment) {
   ClusterProfile profile{.model_hash = environment.GetSeed() % 4 == 3 ? kCoarseSmallModelHash
                                                                       : kSmallModelHash};
@@ -57,6 +59,30 @@ ClusterProfile BuildOfficeProfile(int machine_count) {
                               .memory_bytes_per_second = 105e9,
                               .memory_budget_bytes = int64_t{4100} << 20},
                              {bits_per_second, bits_per_second < 500e6 ? Duration(10ms) : 300us}});
+  }
+  return profile;
+}
+
+void ShareOfficeChannel(ClusterProfile& profile) {
+  for (auto& [hardware, link] : profile.nodes) {
+    hardware.topology.source = ZoneSource::kUnknown;
+    if (link.bits_per_second <= kChannelBitsPerSecond)
+      hardware.topology.channel = {"wifi", kChannelBitsPerSecond};
+  }
+}
+
+ClusterProfile BuildFirmProfile(int storage_count, int lent_count, double uplink_bits_per_second) {
+  ClusterProfile profile = BuildOfficeProfile(1);
+  const std::vector<ClusterProfile::Node> templates = std::exchange(profile.nodes, {});
+  for (int index = 0; index <= storage_count + lent_count; ++index) {
+    const bool is_wireless = index >= storage_count + lent_count / 2;
+    NodeView& hardware = profile.nodes.emplace_back(templates[is_wireless ? 1 : 0]).hardware;
+    hardware.machine_id = fmt::format("m{}", index);
+    hardware.stores_records = index < storage_count;
+    hardware.topology.source = ZoneSource::kUnknown;
+    if (index % 2 == 1) hardware.topology.site = {"floor2", uplink_bits_per_second};
+    if (is_wireless)
+      hardware.topology.channel = {fmt::format("wifi{}", index % 2 + 1), kChannelBitsPerSecond};
   }
   return profile;
 }

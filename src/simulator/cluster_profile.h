@@ -10,7 +10,7 @@ namespace seqsplit::simulator {
 // The model and the machines of a simulated cluster. The last machine starts switched off.
 struct ClusterProfile {
   struct Node {
-    NodeView hardware;
+    NodeView hardware;  // With the real zones, which the node knows only if they are configured.
     Network::LinkSettings link;
   };
   std::string_view model_hash;
@@ -27,5 +27,12 @@ ClusterProfile DrawClusterProfile(Environment& environment);
 // Returns the first `machine_count` of the office's six 16 GB machines and a lent laptop, with the
 // large model.
 ClusterProfile BuildOfficeProfile(int machine_count);
+
+// Puts the office's Wi-Fi machines on one channel of 300 Mbit/s, and makes all zones unknown.
+void ShareOfficeChannel(ClusterProfile& profile);
+
+// Returns wired storage machines and lent machines, half of which are on Wi-Fi, and one more. They
+// alternate between two floors, each with one channel of 300 Mbit/s.
+ClusterProfile BuildFirmProfile(int storage_count, int lent_count, double uplink_bits_per_second);
 
 }  // namespace seqsplit::simulator

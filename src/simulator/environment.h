@@ -27,6 +27,8 @@ enum class RandomPurpose : uint8_t {
   kSpanFile,
   kPrefillLayer,
   kDecodeStep,
+  kStealTime,
+  kSurvey,
 };
 
 // The time, the randomness and the results of one simulation. Not thread-safe. The inherited stream

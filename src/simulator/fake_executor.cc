@@ -11,6 +11,7 @@ namespace seqsplit::simulator {
 namespace {
 
 constexpr Duration kEventDelay = std::chrono::microseconds(50);
+constexpr Duration kStealPeriod = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -204,8 +205,13 @@ void FakeExecutor::Emit(std::vector<ExecutorEvent> events) {
 Duration FakeExecutor::ScaleTime(Duration time, RandomPurpose purpose, int position,
                                  int layer) const {
   RandomStream stream = environment_.CreateStream(purpose, node_index_, position, layer);
+  const bool has_steal_time = environment_
+                                  .CreateStream(RandomPurpose::kStealTime, node_index_,
+                                                environment_.GetTime() / kStealPeriod)
+                                  .DrawPercent(steal_percent_);
+  const double share = cpu_share_ * (has_steal_time ? share_during_steal_ : 1);
   return std::chrono::duration_cast<Duration>(stream.DrawDuration(time * 9 / 10, time * 12 / 10) /
-                                              cpu_share_);
+                                              share);
 }
 
 }  // namespace seqsplit::simulator

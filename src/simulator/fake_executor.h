@@ -23,6 +23,11 @@ class FakeExecutor {
   void Submit(ExecutorCommand command);
 
   void SetCpuShare(double cpu_share) { cpu_share_ = cpu_share; }
+  // In `percent` percent of all periods of 5 s, the machine runs at `share` of its speed.
+  void SetStealTime(int percent, double share) {
+    steal_percent_ = percent;
+    share_during_steal_ = share;
+  }
 
   // Ends one task with kDataCorrupt, as a memory error would.
   void FailRandomTask();
@@ -50,6 +55,8 @@ class FakeExecutor {
   EventHandler handler_;
   Planner planner_;
   double cpu_share_ = 1;
+  int steal_percent_ = 0;
+  double share_during_steal_ = 1;
   int decode_step_count_ = 0;
   std::map<TaskId, FakeTask> tasks_;
   std::set<TaskId> paused_task_ids_;

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPropagationDelay = 150us;
 constexpr Duration kMaxConnectionTime = 200ms;
 constexpr Duration kMaxOrdinaryJitter = 10ms;
+constexpr Duration kMaxBufferTime = 20ms;
 
 std::string DescribeMessage(wire::SessionMessage message) {
   if (message.has_job_assignment()) {
@@ -55,7 +56,7 @@ void Network::Send(int sender, OutgoingMessage message) {
     environment_.Schedule(
         10us, [this, packet = std::move(packet)]() mutable { Deliver(std::move(packet)); });
   } else if (packet.message.lane == Lane::kControl || packet.message.lane == Lane::kRepair) {
-    const Duration transmission_time = ComputeTransmissionTime(packet);
+    const Duration transmission_time = ReserveLinks(packet);
     Propagate(std::move(packet), transmission_time);
   } else {
     Host& host = hosts_[sender];
@@ -79,19 +80,80 @@ void Network::SendNextQueued(int sender) {
   std::deque<Packet>& queue = host.queues[host.queues[0].empty()];
   host.is_sending = !queue.empty();
   if (queue.empty()) return;
-  const Duration transmission_time = ComputeTransmissionTime(queue.front());
+  const Duration transmission_time = ReserveLinks(queue.front());
   Propagate(std::move(queue.front()), transmission_time);
   queue.pop_front();
   environment_.Schedule(transmission_time, [this, sender] { SendNextQueued(sender); });
 }
 
-Duration Network::ComputeTransmissionTime(const Packet& packet) const {
+double Network::CountBits(const Packet& packet) const {
   const size_t byte_count =
       packet.message.envelope.ByteSizeLong() +
       (packet.message.attachment ? packet.message.attachment->size() * attachment_scale_ : 0);
-  const double bits_per_second = std::min(hosts_[packet.sender].link.bits_per_second,
-                                          hosts_[packet.receiver].link.bits_per_second);
-  return Duration(static_cast<int64_t>(static_cast<double>(byte_count) * 8e6 / bits_per_second));
+  return 8 * static_cast<double>(byte_count);
+}
+
+std::vector<std::pair<LinkId, double>> Network::ListZoneLinks(int sender, int receiver) const {
+  std::vector<std::pair<LinkId, double>> links;
+  const bool leaves_site = hosts_[sender].topology.site.name != hosts_[receiver].topology.site.name;
+  using enum LinkId::Kind;
+  for (const int node : {sender, receiver}) {
+    const Host& host = hosts_[node];
+    if (const Zone& channel = host.topology.channel; !channel.name.empty())
+      links.push_back(
+          {{kChannel, channel.name}, std::min(channel.bits_per_second, host.link.bits_per_second)});
+    if (const Zone& site = host.topology.site; leaves_site && !site.name.empty())
+      links.push_back(
+          {{node == sender ? kSiteOutbound : kSiteInbound, site.name}, site.bits_per_second});
+  }
+  return links;
+}
+
+Duration Network::ReserveLinks(const Packet& packet) {
+  const double bit_count = CountBits(packet);
+  const auto compute_time = [&](double rate) {
+    return Duration(static_cast<int64_t>(bit_count * 1e6 / rate));
+  };
+  Duration time = compute_time(std::min(hosts_[packet.sender].link.bits_per_second,
+                                        hosts_[packet.receiver].link.bits_per_second));
+  const Duration now = environment_.GetTime();
+  for (const auto& [link, rate] : ListZoneLinks(packet.sender, packet.receiver)) {
+    Duration& free_time = link_free_times_[link];
+    const Duration queue_time = std::max(free_time - now, Duration());
+    free_time = now + queue_time + compute_time(rate);
+    // A real link interleaves the frames of its connections.
+    const bool is_control = packet.message.lane == Lane::kControl;
+    time = std::max(time, (is_control ? std::min(queue_time, kMaxBufferTime) : queue_time) +
+                              compute_time(rate));
+  }
+  return time;
+}
+
+double Network::ComputeTotalRate(const std::vector<std::pair<int, int>>& flows) const {
+  constexpr double kRateStep = 1e6;
+  std::vector<std::map<LinkId, double>> step_utilizations;
+  for (const auto& [sender, receiver] : flows) {
+    if (directions_[sender][receiver].block_count > 0) return 0;
+    std::map<LinkId, double>& step = step_utilizations.emplace_back();
+    // A node's own link is as the uplink of a site with one node.
+    step[{LinkId::Kind::kSiteOutbound, GetNodeId(sender)}] =
+        kRateStep / hosts_[sender].link.bits_per_second;
+    step[{LinkId::Kind::kSiteInbound, GetNodeId(receiver)}] =
+        kRateStep / hosts_[receiver].link.bits_per_second;
+    for (const auto& [link, rate] : ListZoneLinks(sender, receiver)) step[link] += kRateStep / rate;
+  }
+  std::map<LinkId, double> utilizations;
+  double total_rate = 0;
+  while (!step_utilizations.empty()) {
+    std::erase_if(step_utilizations, [&](const std::map<LinkId, double>& step) {
+      if (std::ranges::any_of(step, [&](const auto& use) { return utilizations[use.first] >= 1; }))
+        return true;
+      for (const auto& [link, utilization] : step) utilizations[link] += utilization;
+      total_rate += kRateStep;
+      return false;
+    });
+  }
+  return total_rate;
 }
 
 void Network::Propagate(Packet packet, Duration delay) {

@@ -13,10 +13,12 @@
 namespace seqsplit::simulator {
 
 inline NodeId GetNodeId(int index) { return fmt::format("n{}", index); }
+inline int GetNodeIndex(const NodeId& id) { return std::stoi(id.substr(id.rfind('n') + 1)); }
 
 // Connections with the transport's guarantees: each lane is first in, first out among messages of
 // equal SendOrder, and loses messages only together with a ConnectionReset at both ends. A blocked
-// direction holds its messages, as TCP does. Only bulk and background messages queue for the link.
+// direction holds its messages, as TCP does. Only bulk and background messages queue for the links,
+// which are the sender's and those of the zones on the path.
 class Network {
  public:
   using InputHandler = std::function<void(int node, CoreInput)>;
@@ -49,6 +51,12 @@ class Network {
   const LinkSettings& GetLink(int node) const { return hosts_[node].link; }
   void SetLink(int node, LinkSettings link);
 
+  // Sets the real zones of `node`, which need capacities.
+  void SetTopology(int node, NodeTopology topology) { hosts_[node].topology = std::move(topology); }
+  // Returns the sum of the max-min fair rates of flows, each a sender and a receiver, on the idle
+  // network. Returns 0 if one of them is blocked.
+  double ComputeTotalRate(const std::vector<std::pair<int, int>>& flows) const;
+
   // Returns the time since which no fault has delayed messages between the two nodes by more than
   // milliseconds, or Duration::max().
   Duration GetUndisturbedTime(int first, int second) const;
@@ -73,6 +81,7 @@ class Network {
   struct Host {
     bool is_running = false;
     LinkSettings link;
+    NodeTopology topology;
     Duration jitter_end_time{0};
     std::array<std::deque<Packet>, 2> queues;  // The bulk and the background lane.
     bool is_sending = false;
@@ -82,7 +91,11 @@ class Network {
   void Disconnect(int first, int second);
   void ScheduleConnection(int first, int second);
   void SendNextQueued(int sender);
-  Duration ComputeTransmissionTime(const Packet& packet) const;
+  double CountBits(const Packet& packet) const;
+  // Returns each use of a zone's capacity, with its bits per second.
+  std::vector<std::pair<LinkId, double>> ListZoneLinks(int sender, int receiver) const;
+  // Reserves the zones' capacity, and returns the time until the packet has passed all links.
+  Duration ReserveLinks(const Packet& packet);
   void Propagate(Packet packet, Duration delay);
   void Deliver(Packet packet);
   void CountMessage(const wire::Envelope& envelope);
@@ -92,6 +105,7 @@ class Network {
   InputHandler handler_;
   std::vector<SendObserver> observers_;
   std::deque<Host> hosts_;
+  std::map<LinkId, Duration> link_free_times_;
   std::vector<std::deque<Direction>> directions_;
 };
 

@@ -1,6 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include "cluster/catalog/offline_changes.h"
+#include "cluster/node_report.h"
 #include "simulator/fake_model.h"
 
 namespace seqsplit::simulator {
@@ -27,6 +28,7 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
     nodes_[index].ordinary_link = profile_.nodes[index].link;
     nodes_[index].disk = std::make_unique<FakeDisk>(environment_, index);
     network_.SetLink(index, nodes_[index].ordinary_link);
+    network_.SetTopology(index, nodes_[index].hardware.topology);
   }
   const SimulatedNode& founder = nodes_[profile_.founder_index];
   founder.disk->SaveState(BuildFounderState(GetNodeId(profile_.founder_index),
@@ -47,6 +49,10 @@ CoreSettings SimulatedCluster::BuildSettings(int index, uint64_t random_seed) {
   membership.stores_records = node.hardware.stores_records;
   membership.model_hash = profile_.model_hash;
   membership.known_members = node.stored_members;
+  const NodeTopology& topology = node.hardware.topology;
+  membership.zones = EncodeZones(topology.source == ZoneSource::kConfigured
+                                     ? topology
+                                     : NodeTopology{.source = topology.source});
   membership.thread_count = node.hardware.thread_count;
   membership.memory_budget_bytes = node.hardware.memory_budget_bytes;
   membership.memory_bytes_per_second = node.hardware.memory_bytes_per_second;

@@ -15,8 +15,8 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces ne
 
 
 @contextlib.contextmanager
-def start_testbed(model, node_count):
-    options = {"thread_count": 1, "pins_cpus": False, "binary_directory": BINARY_PATH.parent}
+def start_testbed(model, node_count, **options):
+    options |= {"thread_count": 1, "pins_cpus": False, "binary_directory": BINARY_PATH.parent}
     name = f"test-{uuid.uuid4().hex}"
     with (
         Testbed.start(name, model=model, node_count=node_count, **options) as testbed,

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from testbed.cluster import DEFAULT_BINARY_DIRECTORY, DEFAULT_MODEL, Testbed
 from testbed.measure import measure_delays_ms, measure_rate_mbit
-from testbed.profiles import PROFILES, Link
+from testbed.profiles import PROFILES, Link, Location
 from testbed.state import CLIENT, list_testbed_names
 from testbed.system import TestbedError
 
@@ -66,8 +66,9 @@ def format_status(testbed: Testbed) -> str:
         condition = "" if host.name == CLIENT else "running" if is_running else "stopped"
         link = [
             f"{field.name}={value:g}"
-            for field in dataclasses.fields(Link)
-            if (value := getattr(host.link, field.name)) != field.default
+            for settings in (host.link, host.location)
+            for field in dataclasses.fields(settings)
+            if (value := getattr(settings, field.name)) != field.default
         ]
         cpus = ",".join(map(str, host.cpus)) or "unpinned"
         lines.append(
@@ -94,7 +95,10 @@ def run_restart(testbed: Testbed, arguments: Arguments) -> None:
 
 def run_add_node(testbed: Testbed, arguments: Arguments) -> None:
     link = Link(**get_link_changes(arguments))
-    node_id = testbed.add_node(link, arguments.threads, arguments.serve_argument)
+    location = Location(
+        **{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Location)}
+    )
+    node_id = testbed.add_node(link, arguments.threads, arguments.serve_argument, location)
     print(node_id)
     if arguments.wait:
         testbed.wait_until_ready(node_id)
@@ -206,6 +210,12 @@ def build_parser() -> argparse.ArgumentParser:
     for subparser in (set_link, add_node):
         for name in LINK_FIELD_NAMES:
             subparser.add_argument("--" + name.replace("_", "-"), type=float)
+    for name, default in dataclasses.asdict(Location()).items():
+        option = "--" + name.replace("_", "-")
+        if isinstance(default, bool):
+            add_node.add_argument(option, action="store_true")
+        else:
+            add_node.add_argument(option, type=int, default=default)
     for subparser in (up, add_node):
         subparser.add_argument("--threads", type=int, help="for each node")
         subparser.add_argument(

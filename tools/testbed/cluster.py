@@ -23,7 +23,7 @@ from testbed.nodes import (
     select_cpus,
     spawn_node,
 )
-from testbed.profiles import PROFILES, Link
+from testbed.profiles import PROFILES, Link, Location, Profile
 from testbed.state import (
     CLIENT,
     CLIENT_ADDRESS,
@@ -112,8 +112,7 @@ class Testbed:
             )
         testbed = cls(name)
         try:
-            links = list(itertools.islice(itertools.cycle(profile.node_links), node_count))
-            testbed._create_hosts(links, profile.client_link, starts_nodes)
+            testbed._create_hosts(profile, node_count, starts_nodes)
             if starts_nodes:
                 testbed.wait_until_ready(timeout_s=timeout_s)
         except BaseException:
@@ -142,16 +141,27 @@ class Testbed:
         description = json.dumps(build_cluster_description(state), indent=2)
         write_file_atomically(state.data_directory / "cluster.json", description + "\n")
 
-    def _create_hosts(self, links: list[Link], client_link: Link, starts_nodes: bool) -> None:
+    def _create_hosts(self, profile: Profile, node_count: int, starts_nodes: bool) -> None:
         (read_state(self.name).data_directory / "cluster.json").unlink(missing_ok=True)
         with self._modify_state() as state:
             for file_name in ("secret", "api-key"):
                 if not (path := state.data_directory / file_name).exists():
                     write_file_atomically(path, secrets.token_hex(24))
             network.create_switch(state)
-            state.hosts[CLIENT] = Host(CLIENT, CLIENT_ADDRESS, client_link, state.support_cpus)
+            state.hosts[CLIENT] = Host(
+                CLIENT,
+                CLIENT_ADDRESS,
+                profile.client_link,
+                state.support_cpus,
+                profile.client_location,
+            )
             network.connect_host(state, state.hosts[CLIENT])
-            nodes = [create_node(state, link, state.thread_count) for link in links]
+            links = itertools.cycle(profile.node_links)
+            locations = itertools.cycle(profile.node_locations)
+            nodes = [
+                create_node(state, next(links), next(locations), state.thread_count)
+                for _ in range(node_count)
+            ]
             create_cluster(state, nodes[0])
             for node in nodes if starts_nodes else []:
                 spawn_node(state, node)
@@ -278,11 +288,21 @@ class Testbed:
                 spawn_node(state, state.hosts[node_id])
 
     def add_node(
-        self, link: Link, thread_count: int | None = None, serve_arguments: Sequence[str] = ()
+        self,
+        link: Link,
+        thread_count: int | None = None,
+        serve_arguments: Sequence[str] = (),
+        location: Location | None = None,
     ) -> str:
         """Starts one more node and returns its ID before it is ready."""
         with self._modify_state() as state:
-            node = create_node(state, link, thread_count or state.thread_count, serve_arguments)
+            node = create_node(
+                state,
+                link,
+                location or Location(),
+                thread_count or state.thread_count,
+                serve_arguments,
+            )
             spawn_node(state, node)
         return node.name
 

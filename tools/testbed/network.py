@@ -61,14 +61,68 @@ def create_switch(state: State) -> None:
     )
 
 
+def get_bridge_name(host: Host) -> str:
+    return f"bridge{host.location.floor}"
+
+
+def limit_switch_device(state: State, device: str, rate_mbit: float) -> None:
+    token_bucket = ("tbf", "rate", f"{rate_mbit}mbit", *TOKEN_BUCKET_OPTIONS)
+    run_command(
+        "tc",
+        "-n",
+        state.get_namespace(SWITCH),
+        "qdisc",
+        "add",
+        "dev",
+        device,
+        "root",
+        *token_bucket,
+    )
+
+
+def create_floor(state: State, host: Host) -> None:
+    bridge, floor = get_bridge_name(host), host.location.floor
+    run_ip_commands(
+        state,
+        SWITCH,
+        f"link add {bridge} up type bridge mcast_snooping 0",
+        f"link add uplink{floor} type veth peer name downlink{floor}",
+        f"link set uplink{floor} master {bridge} up",
+        f"link set downlink{floor} master bridge0 up",
+    )
+    for device in (f"uplink{floor}", f"downlink{floor}"):
+        limit_switch_device(state, device, host.location.uplink_mbit)
+
+
+def join_channel(state: State, host: Host) -> None:
+    """Both directions of the host's port pass the channel's one token bucket."""
+    device = f"channel{host.location.channel}"
+    if device not in read_byte_counts(state):
+        run_ip_commands(state, SWITCH, f"link add {device} up txqueuelen 10000 type ifb")
+        limit_switch_device(state, device, host.location.channel_mbit)
+    action = f"u32 match u32 0 0 action mirred egress redirect dev {device}"
+    commands = [f"qdisc add dev {host.name} clsact"]
+    commands += [f"filter add dev {host.name} {hook} {action}" for hook in ("ingress", "egress")]
+    run_command(
+        "tc",
+        "-n",
+        state.get_namespace(SWITCH),
+        "-batch",
+        "-",
+        input_text="\n".join(commands) + "\n",
+    )
+
+
 def connect_host(state: State, host: Host) -> None:
+    if host.location.floor and get_bridge_name(host) not in read_byte_counts(state):
+        create_floor(state, host)
     create_namespace(state, host.name)
     peer = f"peer name eth0 netns {state.get_namespace(host.name)}"
     run_ip_commands(
         state,
         SWITCH,
         f"link add {host.name} type veth {peer}",
-        f"link set {host.name} master bridge0 up",
+        f"link set {host.name} master {get_bridge_name(host)} up",
     )
     run_ip_commands(
         state,
@@ -78,6 +132,10 @@ def connect_host(state: State, host: Host) -> None:
     )
     link, host.link = host.link, Link()
     apply_link(state, host, link)
+    if host.location.channel:
+        join_channel(state, host)
+    if host.location.channel or host.location.is_behind_nat:
+        apply_packet_filter(state)
 
 
 def apply_link(state: State, host: Host, link: Link) -> None:
@@ -113,7 +171,7 @@ def insert_relay(state: State, host: Host, settings_path: Path) -> None:
         SWITCH,
         f"link add {bridge} up type bridge mcast_snooping 0",
         f"link set {outer_tap} txqueuelen 10000 master {bridge} up",
-        f"link set {inner_tap} txqueuelen 10000 master bridge0 up",
+        f"link set {inner_tap} txqueuelen 10000 master {get_bridge_name(host)} up",
         f"link set {host.name} master {bridge}",
     )
 
@@ -127,6 +185,14 @@ def apply_packet_filter(state: State) -> None:
     for host in state.hosts.values():
         if host.is_isolated:
             rules += [f"ip saddr {host.address} drop", f"ip daddr {host.address} drop"]
+        if host.location.is_behind_nat:
+            rules.append(f"ip daddr {host.address} tcp flags & (syn | ack) == syn drop")
+        for peer in state.hosts.values():
+            if (
+                host.location.has_client_isolation
+                and 0 < host.location.channel == peer.location.channel
+            ):
+                rules.append(f"ip saddr {host.address} ip daddr {peer.address} drop")
     script = [
         "flush ruleset",
         "add table bridge faults",

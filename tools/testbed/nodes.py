@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from testbed import network
-from testbed.profiles import Link
+from testbed.profiles import Link, Location
 from testbed.state import SUBNET, SWITCH, Host, State, list_testbed_names, read_state
 from testbed.system import Process, TestbedError, enter_namespace
 
@@ -48,7 +48,11 @@ def select_cpus(node_cpu_count: int) -> tuple[list[int], list[int]]:
 
 
 def create_node(
-    state: State, link: Link, thread_count: int, serve_arguments: Sequence[str] = ()
+    state: State,
+    link: Link,
+    location: Location,
+    thread_count: int,
+    serve_arguments: Sequence[str] = (),
 ) -> Host:
     """Adds a connected host, with its command, to `state`."""
     index = len(state.list_nodes())
@@ -56,7 +60,7 @@ def create_node(
         raise TestbedError(f"a testbed has at most {MAX_NODE_COUNT} nodes")
     cpus = state.spare_cpus[:thread_count] if len(state.spare_cpus) >= thread_count else []
     del state.spare_cpus[: len(cpus)]
-    node = Host(f"node{index}", f"{SUBNET}.{index + 1}", link, cpus)
+    node = Host(f"node{index}", f"{SUBNET}.{index + 1}", link, cpus, location)
     options = {
         "--node-id": node.name,
         "--machine-id": node.name,

@@ -29,20 +29,49 @@ class Link:
 
 
 @dataclass(frozen=True)
+class Location:
+    """What a host shares with others. The first host of a channel or a floor sets its rate."""
+
+    channel: int = 0  # The hosts with one number above 0 share a half-duplex medium.
+    channel_mbit: float = 300
+    floor: int = 0  # Each floor above 0 has its own switch, with one uplink to floor 0.
+    uplink_mbit: float = 1000
+    has_client_isolation: bool = False  # It cannot reach the other hosts of its channel.
+    is_behind_nat: bool = False  # It accepts no connection, but keeps its address.
+
+
+@dataclass(frozen=True)
 class Profile:
     node_links: tuple[Link, ...]  # A larger cluster repeats them.
     client_link: Link
     thread_count: int = 4
+    node_locations: tuple[Location, ...] = (Location(),)  # Repeated as the links are.
+    client_location: Location = Location()
 
 
 def build_wifi_link(rate_mbit: float) -> Link:
     return Link(rate_mbit, delay_ms=2, jitter_ms=10, loss_percent=0.1)
 
 
+OFFICE_LINKS = (
+    Link(900),
+    Link(900),
+    Link(900),
+    Link(500),
+    build_wifi_link(300),
+    build_wifi_link(100),
+)
+
 PROFILES = {
-    "office-local": Profile(
-        (Link(900), Link(900), Link(900), Link(500), build_wifi_link(300), build_wifi_link(100)),
+    "office-local": Profile(OFFICE_LINKS, client_link=build_wifi_link(300)),
+    "office-shared": Profile(
+        OFFICE_LINKS,
         client_link=build_wifi_link(300),
+        node_locations=(Location(),) * 4 + (Location(channel=1),) * 2,
+        client_location=Location(channel=1),
+    ),
+    "two-floors": Profile(
+        (Link(900),) * 6, client_link=Link(900), node_locations=(Location(), Location(floor=1))
     ),
     "wired": Profile((Link(900),) * 6, client_link=Link(900)),
     "unshaped": Profile((Link(),) * 6, client_link=Link()),

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from testbed.profiles import Link
+from testbed.profiles import Link, Location
 from testbed.system import Process, TestbedError
 
 # Only root can write here, and it is emptied at boot, as the namespaces are.
@@ -28,6 +28,7 @@ class Host:
     address: str
     link: Link
     cpus: list[int]  # Empty if the host is not pinned.
+    location: Location = Location()
     is_isolated: bool = False
     command: list[str] = field(default_factory=list)
     process: Process | None = None

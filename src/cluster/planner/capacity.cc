@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <random>
+#include <utility>
 
+#include "cluster/planner/link_reservations.h"
 #include "cluster/planner/node_capacity.h"
 
 namespace seqsplit {
@@ -38,12 +40,14 @@ class SimulatedCluster {
                         .token_count = generates ? traffic_.answer_token_count - 1.0 : 0,
                         .memory_bytes = task.memory_bytes});
     }
+    tasks_.back().link_reservations = {view_, placement};
   }
 
   void AdvanceTime(Duration interval) {
     for (Task& task : tasks_) {
       const Duration prefill_time = std::min(task.prefill_time, interval);
       task.prefill_time -= prefill_time;
+      task.age += interval;
       if (task.token_count > 0) task.token_count -= CountTokens(*task.node, prefill_time, interval);
     }
     std::erase_if(tasks_, [](const Task& task) {
@@ -54,6 +58,7 @@ class SimulatedCluster {
       NodeView& node = *task.node;
       node.prefill_backlog = std::max(node.prefill_backlog, task.prefill_time);
       node.memory_reserved_bytes += task.memory_bytes;
+      task.link_reservations.AddBacklogs(task.age, view_.link_backlogs);
       if (task.token_count <= 0) continue;
       ++node.generating_session_count;
       node.generating_context_token_count += traffic_.prompt_token_count;
@@ -66,6 +71,8 @@ class SimulatedCluster {
     Duration prefill_time{0};  // Remaining, as is token_count.
     double token_count = 0;
     int64_t memory_bytes = 0;
+    LinkReservations link_reservations;  // Of the whole placement, on its last task.
+    Duration age{0};
   };
 
   // Returns the tokens that a session on `node` generates between the times `begin` and `end`.
@@ -186,13 +193,24 @@ double FindMaxRequestsPerHour(const Planner& planner, const ClusterView& view, T
 
 ClusterView RepeatMachines(const ClusterView& view, int machine_count) {
   std::vector<NodeView> machines;
+  std::map<NodeId, int> indexes;
   for (const auto& [id, node] : view.nodes) {
-    if (node.AcceptsTasks()) machines.push_back(node);
+    if (!node.AcceptsTasks()) continue;
+    indexes[id] = static_cast<int>(machines.size());
+    machines.push_back(node);
   }
+  const auto format_id = [](int index) { return fmt::format("machine{:03}", index + 1); };
   ClusterView repeated;
   for (int index = 0; index < machine_count && !machines.empty(); ++index) {
-    const NodeId id = fmt::format("machine{:03}", index + 1);
-    (repeated.nodes[id] = machines[index % machines.size()]).machine_id = id;
+    NodeView& node = repeated.nodes[format_id(index)] = machines[index % machines.size()];
+    node.machine_id = format_id(index);
+    if (indexes.contains(node.parent)) node.parent = format_id(indexes.at(node.parent));
+    for (const NodeId& peer : std::exchange(node.topology.unreachable_peers, {})) {
+      if (!indexes.contains(peer)) continue;
+      for (int copy = indexes.at(peer); copy < machine_count;
+           copy += static_cast<int>(machines.size()))
+        node.topology.unreachable_peers.insert(format_id(copy));
+    }
   }
   return repeated;
 }

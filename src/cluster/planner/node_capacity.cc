@@ -200,6 +200,7 @@ bool HasShortTasks(const ClusterView& view, int prompt_token_count) {
 }
 
 void RemoveReservations(ClusterView& view) {
+  view.link_backlogs.clear();
   for (auto& [id, node] : view.nodes) {
     node.prefill_backlog = {};
     node.generating_session_count = 0;
@@ -226,8 +227,12 @@ std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
     if (HasShortTasks(view, context_token_count))
       capacity.session_penalty_seconds += ComputeFirstSessionPenaltySeconds(node, decode_model);
   }
+  std::vector<const NodeId*> ids(nodes.size());
+  std::ranges::transform(nodes, ids.begin(), &NodeCapacity::id);
+  const auto shared_links = std::make_shared<const SharedLinks>(view, ids);
   const double link_share = PredictLinkShare(nodes);
   for (NodeCapacity& node : nodes) {
+    node.shared_links = shared_links;
     node.send_bytes_per_second *= link_share;
     node.receive_bytes_per_second *= link_share;
   }

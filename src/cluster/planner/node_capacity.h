@@ -3,12 +3,14 @@
 // The planner's numeric view of the nodes. Times are in seconds from the decision.
 
 #include <cmath>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "cluster/planner/cost_model.h"
+#include "cluster/planner/shared_links.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
@@ -51,6 +53,7 @@ void RemoveReservations(ClusterView& view);
 struct NodeCapacity {
   const NodeId* id = nullptr;
   const NodeView* view = nullptr;
+  std::shared_ptr<const SharedLinks> shared_links;  // The same for all nodes.
   bool accepts_tasks = false;
   bool accepts_session = false;      // False if one more session would stall its streams.
   double start_seconds = 0;          // When a new task can start.

@@ -1,6 +1,7 @@
 // The choice of nodes and of their order; see workload_balance.h.
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "cluster/planner/workload_balance.h"
@@ -60,8 +61,9 @@ std::vector<RankedNode> RankNodes(const Workload& workload, std::span<const Node
                  (input_bytes - node.held_bytes) / node.receive_bytes_per_second);
     const double memory_factor = memory_bytes / std::max(node.free_memory_bytes, 1.0);
     const double seconds =
-        std::max(operation_count / node.operations_per_second, transfer_seconds) +
-        kLinkTieBreakWeight * transfer_seconds;
+        (std::max(operation_count / node.operations_per_second, transfer_seconds) +
+         kLinkTieBreakWeight * transfer_seconds) *
+        (1 + node.shared_links->GetUnreachableShare(index));
     // A node without memory for the share can at best take a smaller one.
     constexpr double kMemoryShortagePenaltySeconds = 100;
     const bool has_memory =
@@ -77,13 +79,44 @@ std::vector<RankedNode> RankNodes(const Workload& workload, std::span<const Node
 }
 
 // Returns up to `count` nodes from the top of `ranking`. Nodes with slow links take the earliest
-// positions, so a node is skipped if it could not receive what those before it send.
-std::vector<int> SelectNodes(std::span<const RankedNode> ranking,
-                             std::span<const NodeCapacity> nodes, int count, double share_bytes) {
+// positions, so a node is skipped if it could not receive what those before it send. All
+// selected nodes can connect with each other.
+std::vector<int> SelectNodes(std::vector<RankedNode> ranking, std::span<const NodeCapacity> nodes,
+                             int count, double share_bytes) {
   std::vector<int> selected;
   std::vector<int> skipped;
-  for (const RankedNode& candidate : ranking) {
-    if (std::ssize(selected) == count) break;
+  const SharedLinks& links = *nodes.front().shared_links;
+  std::vector<double> load_seconds(links.GetLinks().size());
+  // A node ranks lower the busier the shared links are that its output would use.
+  const auto get_seconds = [&](const RankedNode& candidate) {
+    double seconds = candidate.seconds;
+    links.VisitOutputPath(candidate.node_index, [&](int link, double seconds_per_byte) {
+      const double own_seconds = share_bytes * seconds_per_byte;
+      seconds +=
+          own_seconds * (links.GetLinks()[link].backlog_seconds + load_seconds[link] + own_seconds);
+    });
+    return seconds;
+  };
+  const auto is_connected = [&](int node_index) {
+    return std::ranges::all_of(selected,
+                               [&](int index) { return links.CanConnect(index, node_index); });
+  };
+  for (auto next = ranking.begin(); next != ranking.end() && std::ssize(selected) < count; ++next) {
+    // `ranking` is ordered by a lower bound of get_seconds.
+    auto best = next;
+    double best_seconds = get_seconds(*best);
+    for (auto other = next + 1; other != ranking.end() && other->seconds < best_seconds; ++other) {
+      if (const double seconds = get_seconds(*other); seconds < best_seconds) {
+        best = other;
+        best_seconds = seconds;
+      }
+    }
+    std::rotate(next, best, best + 1);
+    const RankedNode& candidate = *next;
+    if (!is_connected(candidate.node_index)) continue;
+    links.VisitOutputPath(candidate.node_index, [&](int link, double seconds_per_byte) {
+      load_seconds[link] += share_bytes * seconds_per_byte * count / 2;
+    });
     const NodeCapacity& node = nodes[candidate.node_index];
     const auto earlier_node_count = std::ranges::count_if(selected, [&](int index) {
       return GetLinkRate(nodes[index]) <= kSimilarRateFactor * GetLinkRate(node);
@@ -93,8 +126,9 @@ std::vector<int> SelectNodes(std::span<const RankedNode> ranking,
     (input_seconds <= candidate.seconds - node.start_seconds ? selected : skipped)
         .push_back(candidate.node_index);
   }
-  skipped.resize(std::min(skipped.size(), count - selected.size()));
-  selected.insert(selected.end(), skipped.begin(), skipped.end());
+  for (const int node_index : skipped) {
+    if (std::ssize(selected) < count && is_connected(node_index)) selected.push_back(node_index);
+  }
   return selected;
 }
 
@@ -104,11 +138,18 @@ std::vector<int> SelectNodes(std::span<const RankedNode> ranking,
 void AppendOrders(std::vector<int> selected, int last_node, int task_count,
                   std::span<const NodeCapacity> nodes, double share_bytes,
                   std::vector<std::vector<int>>& orders) {
-  std::erase(selected, last_node);
+  const SharedLinks& links = *nodes.front().shared_links;
+  std::erase_if(selected, [&](int index) {
+    return index == last_node || !links.CanConnect(index, last_node);
+  });
   selected.resize(std::min<size_t>(selected.size(), task_count - 1));
   const auto append_sorted = [&](auto get_key) {
     std::vector<int> order = selected;
-    std::ranges::stable_sort(order, {}, [&](int index) { return get_key(nodes[index]); });
+    // The nodes of a site are adjacent, so that a span crosses its uplink once.
+    std::ranges::stable_sort(order, {}, [&](int index) {
+      const int site = links.GetSiteIndex(index);
+      return std::tuple(site == links.GetSiteIndex(last_node), site, get_key(nodes[index]));
+    });
     order.push_back(last_node);
     if (std::ranges::find(orders, order) == orders.end()) orders.push_back(std::move(order));
   };

@@ -48,6 +48,7 @@ PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
     }
   }
   link_loads_.resize((round + 1) * nodes.size());
+  shared_link_seconds_.resize(round + 1, std::vector<double>(GetSharedLinks().GetLinks().size()));
   owner_keeps_inputs_ = CanOwnerKeepInputs();
   RouteSpans();
 
@@ -124,29 +125,61 @@ void PlacementGraph::RouteSpans() {
 void PlacementGraph::RouteNextCopy(Span& span) {
   Copy copy = span.unrouted_copies.back();
   span.unrouted_copies.pop_back();
-  double best_seconds = std::numeric_limits<double>::infinity();
+  std::pair best_rank{true, std::numeric_limits<double>::infinity()};
   for (int index = 0; index < std::ssize(span.copies); ++index) {
     const Copy& source = span.copies[index];
     const bool is_owner_input =
         source.node_index == layout_.back().node_index && source.source_copy >= 0;
     if (is_owner_input && !owner_keeps_inputs_) continue;
     const NodeCapacity& node = nodes_[source.node_index];
-    const double seconds = (GetLinkLoad(copy, source.node_index).sent_bytes + span.byte_count) /
-                               node.send_bytes_per_second +
-                           node.latency_seconds +
-                           (span.producer_task < 0 ? node.send_start_seconds : 0) +
-                           source.hop_count * kHopPenaltyShare * estimated_seconds_;
-    if (seconds < best_seconds) {
-      best_seconds = seconds;
+    const double send_seconds =
+        (GetLinkLoad(copy, source.node_index).sent_bytes + span.byte_count) /
+            node.send_bytes_per_second +
+        (span.producer_task < 0 ? node.send_start_seconds : 0);
+    const std::pair rank{
+        !GetSharedLinks().CanConnect(source.node_index, copy.node_index),
+        std::max(send_seconds, ComputePathSeconds(source.node_index, copy, span.byte_count)) +
+            node.latency_seconds + source.hop_count * kHopPenaltyShare * estimated_seconds_};
+    if (rank < best_rank) {
+      best_rank = rank;
       copy.source_copy = index;
     }
   }
+  are_routes_connected_ &= !best_rank.first;
   Copy& source = span.copies[copy.source_copy];
   ++source.consumer_count;
   copy.hop_count = source.hop_count + 1;
   GetLinkLoad(copy, source.node_index).sent_bytes += span.byte_count;
   GetLinkLoad(copy, copy.node_index).received_bytes += span.byte_count;
+  GetSharedLinks().VisitPath(
+      source.node_index, copy.node_index, [&](int link, double seconds_per_byte) {
+        shared_link_seconds_[copy.round][link] += span.byte_count * seconds_per_byte;
+      });
   span.copies.push_back(copy);
+}
+
+double PlacementGraph::ComputePathSeconds(int source_index, const Copy& copy,
+                                          double added_bytes) const {
+  const SharedLinks& links = GetSharedLinks();
+  double seconds = 0;
+  const auto add_link = [&](int index, double seconds_per_byte) {
+    const SharedLinks::Link& link = links.GetLinks()[index];
+    double load_seconds = shared_link_seconds_[copy.round][index] + added_bytes * seconds_per_byte;
+    if (link.parent >= 0)
+      load_seconds += link_loads_[copy.round * nodes_.size() + link.parent].sent_bytes /
+                      nodes_[link.parent].send_bytes_per_second;
+    seconds = std::max(seconds, link.PredictSeconds(load_seconds));
+  };
+  links.VisitPath(source_index, copy.node_index, add_link);
+  if (links.GetRelayLink(source_index) >= 0) add_link(links.GetRelayLink(source_index), 0);
+  return seconds;
+}
+
+double PlacementGraph::ComputeLinkPenaltySeconds() const {
+  double seconds = 0;
+  for (const std::vector<double>& loads : shared_link_seconds_)
+    seconds += GetSharedLinks().ComputePenaltySeconds(loads);
+  return seconds;
 }
 
 const PlacementGraph::LinkLoad& PlacementGraph::GetTaskLinkLoad(size_t task_index) const {
@@ -165,6 +198,12 @@ PlacementGraph::LinkLoad& PlacementGraph::GetLinkLoad(const Copy& copy, int node
 
 LinkTimes PlacementGraph::ListLinkBusyTimes() const {
   LinkTimes times;
+  for (const std::vector<double>& loads : shared_link_seconds_) {
+    for (size_t link = 0; link < loads.size(); ++link) {
+      if (loads[link] > 0)
+        times[GetSharedLinks().GetLinks()[link].id] += ConvertToDuration(loads[link]);
+    }
+  }
   for (const Span& span : spans_) {
     for (const Copy& copy : span.copies) {
       if (span.producer_task >= 0 || copy.source_copy < 0) continue;

@@ -51,6 +51,11 @@ class PlacementGraph {
   // to keep that span beside its own cache. That task would wait until its job stalls.
   bool CanOwnerServeInputs() const;
 
+  // Returns false if a task needs a span from a node with which it cannot connect.
+  bool AreRoutesConnected() const { return are_routes_connected_; }
+  // Returns the delay to other requests that the use of shared links causes.
+  double ComputeLinkPenaltySeconds() const;
+
   Placement BuildPlacement() const;
 
  private:
@@ -89,6 +94,9 @@ class PlacementGraph {
   LinkLoad& GetLinkLoad(const Copy& copy, int node_index);
   const LinkLoad& GetTaskLinkLoad(size_t task_index) const;
   double CountTransferOperations(size_t task_index) const;
+  const SharedLinks& GetSharedLinks() const { return *nodes_.front().shared_links; }
+  // Returns the load of the busiest shared link to `copy`, with `added_bytes` more on that path.
+  double ComputePathSeconds(int source_index, const Copy& copy, double added_bytes) const;
   LinkTimes ListLinkBusyTimes() const;
 
   // placement_memory.cc
@@ -113,13 +121,15 @@ class PlacementGraph {
   Layout layout_;
   int answer_token_count_;
   bool owner_keeps_inputs_ = true;
+  bool are_routes_connected_ = true;
   double estimated_seconds_;  // The time for which the tasks run, before the simulation.
   std::vector<Span> spans_;
   std::vector<std::vector<int>> task_inputs_;  // Indices in spans_.
   // Tasks of one round are on different nodes and run concurrently.
   std::vector<int> task_rounds_;
-  std::vector<LinkLoad> link_loads_;   // Indexed by round * node count + node index.
-  std::vector<double> start_seconds_;  // When each task's node is free.
+  std::vector<LinkLoad> link_loads_;  // Indexed by round * node count + node index.
+  std::vector<std::vector<double>> shared_link_seconds_;  // By round and link.
+  std::vector<double> start_seconds_;                     // When each task's node is free.
   std::vector<double> arrival_seconds_;
 };
 

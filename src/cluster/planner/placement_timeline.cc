@@ -49,12 +49,17 @@ int PlacementGraph::SimulateCopy(Span& span, int copy_index) {
   const int source_index = span.copies[copy.source_copy].node_index;
   const NodeCapacity& source = nodes_[source_index];
   const double flow_seconds =
-      std::max(GetLinkLoad(copy, source_index).sent_bytes / source.send_bytes_per_second,
-               GetLinkLoad(copy, copy.node_index).received_bytes / node.receive_bytes_per_second);
+      std::max({GetLinkLoad(copy, source_index).sent_bytes / source.send_bytes_per_second,
+                GetLinkLoad(copy, copy.node_index).received_bytes / node.receive_bytes_per_second,
+                ComputePathSeconds(source_index, copy, /*added_bytes=*/0)});
+  double path_rate = std::min(source.send_bytes_per_second, node.receive_bytes_per_second);
+  GetSharedLinks().VisitPath(source_index, copy.node_index, [&](int, double link_seconds_per_byte) {
+    path_rate = std::min(path_rate, 1 / link_seconds_per_byte);
+  });
   const double seconds_per_byte = flow_seconds / std::max(span.byte_count, 1.0);
-  const double delay_seconds_per_byte = std::min(
-      seconds_per_byte, PredictChunkDelayFactor(flow_seconds, span.copies[copy.source_copy]) /
-                            std::min(source.send_bytes_per_second, node.receive_bytes_per_second));
+  const double delay_seconds_per_byte =
+      std::min(seconds_per_byte,
+               PredictChunkDelayFactor(flow_seconds, span.copies[copy.source_copy]) / path_rate);
   const double latency_seconds = source.latency_seconds + node.latency_seconds;
   double sent_seconds = latency_seconds;  // The subscription reaches the source first.
   if (span.producer_task < 0) sent_seconds = std::max(sent_seconds, source.send_start_seconds);

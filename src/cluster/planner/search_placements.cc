@@ -14,6 +14,9 @@
 namespace seqsplit {
 namespace {
 
+// A pair can be disconnected only briefly, so such a route remains the last resort.
+constexpr double kDisconnectedRoutePenaltySeconds = 1e4;
+
 // Adds the blocks of `required` that no held span covers to `missing_blocks`.
 void AddMissingBlocks(std::span<const HeldSpan> held_spans, const ContextSpan& required,
                       std::set<TokenRange>& missing_blocks) {
@@ -85,7 +88,10 @@ class PlacementSearch {
     std::vector<Layout> layouts;
     for (const int task_count : ListTaskCounts(workload, nodes)) {
       for (const auto& order : ListNodeOrders(workload, nodes, task_count, required_owner_)) {
-        if (auto layout = BalanceWorkload(workload, nodes, order)) layouts.push_back(*layout);
+        std::optional<Layout> layout = BalanceWorkload(workload, nodes, order);
+        if (!layout) continue;
+        ApplySharedLinks(cost_model_, nodes, *layout);
+        layouts.push_back(*std::move(layout));
       }
     }
     std::ranges::stable_sort(layouts, {},
@@ -128,7 +134,9 @@ class PlacementSearch {
       // A placement that can stall is the last resort, once no owner is required.
       const bool can_stall = !graph.CanOwnerServeInputs();
       if (can_stall && required_owner_) continue;
-      const std::pair score(can_stall, ScoreLayout(graph.GetLayout(), nodes_, 0));
+      const std::pair score(
+          can_stall, ScoreLayout(graph.GetLayout(), nodes_, 0) + graph.ComputeLinkPenaltySeconds() +
+                         (graph.AreRoutesConnected() ? 0 : kDisconnectedRoutePenaltySeconds));
       if (score < best_score_ && graph.HasMemoryForTasks()) {
         best_score_ = score;
         best_graph_ = std::move(graph);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <tuple>
 #include <utility>
 
@@ -17,6 +18,7 @@ constexpr int kMaxUnimprovedTaskCounts = 3;
 constexpr size_t kSimulatedByScoreCount = 8;
 constexpr size_t kSimulatedByTimeCount = 3;
 constexpr size_t kRefinedCount = 2;
+constexpr size_t kMaxSearchedSiteCount = 3;  // Those with the most idle compute.
 // A simulation's cost is proportional to the square of its task count; this bounds their sum.
 constexpr int kRefinementFlowCount = 2200;
 // A more accurate compression is taken if it costs at most this many times as much.
@@ -39,25 +41,66 @@ struct Strategy {
 struct Candidate {
   const Strategy* strategy = nullptr;
   Layout layout;
+  double link_penalty_seconds = 0;
   double score = 0;
 
   double GetSeconds() const { return layout.back().finish_seconds; }
 };
 
+struct RankedProposal {
+  std::pair<double, double> rank;
+  Proposal proposal;
+};
+
+// Returns the sets of nodes that get a search of their own, each as accepts_tasks by node index:
+// all nodes or one site, with or without those on channels; and the wired storage nodes. A search
+// is a heuristic, so only this ensures that nodes behind a shared capacity make no plan worse.
+std::vector<std::vector<bool>> ListNodeGroups(std::span<const NodeCapacity> nodes) {
+  std::vector<std::vector<bool>> groups;
+  if (nodes.empty()) return groups;
+  const SharedLinks& links = *nodes.front().shared_links;
+  const auto add_group = [&](const auto& is_member) {
+    std::vector<bool> group(nodes.size());
+    for (int index = 0; index < std::ssize(nodes); ++index)
+      group[index] = nodes[index].accepts_tasks && is_member(index);
+    if (std::ranges::count(group, true) > 0 && std::ranges::count(groups, group) == 0)
+      groups.push_back(std::move(group));
+  };
+  add_group([&](int index) { return !links.HasChannel(index) && !links.HasParent(index); });
+  std::map<int, double> site_rates;
+  for (int index = 0; index < std::ssize(nodes); ++index) {
+    const NodeCapacity& node = nodes[index];
+    if (node.accepts_tasks)
+      site_rates[links.GetSiteIndex(index)] +=
+          node.operations_per_second / (1 + node.start_seconds);
+  }
+  while (site_rates.size() > kMaxSearchedSiteCount)
+    site_rates.erase(
+        std::ranges::min_element(site_rates, {}, [](const auto& entry) { return entry.second; }));
+  for (const bool allows_channels : {false, true}) {
+    const auto is_allowed = [&](int index) { return allows_channels || !links.HasChannel(index); };
+    for (const auto& [site, rate] : site_rates)
+      add_group([&](int index) { return is_allowed(index) && links.GetSiteIndex(index) == site; });
+    add_group(is_allowed);
+  }
+  return groups;
+}
+
 class PlanSearch {
  public:
   PlanSearch(const PlannerSettings& settings, const PlannerModels& models,
-             std::span<const NodeCapacity> nodes, const NewRequest& request, double limit_seconds)
+             std::span<const NodeCapacity> nodes, std::span<const NodeCapacity> group_nodes,
+             const NewRequest& request, double limit_seconds, double load_weight)
       : settings_(settings),
         models_(models),
         nodes_(nodes),
+        group_nodes_(group_nodes),
         request_(request),
         selection_step_(FindSelectionStep(settings, request)),
         limit_seconds_(limit_seconds),
-        load_weight_(ComputeLoadWeight(nodes, models.options.front().cost_model.CountOperations(
-                                                  {{0, request.prompt_token_count}}))) {}
+        load_weight_(load_weight) {}
 
-  std::optional<Proposal> FindBestProposal() {
+  std::optional<RankedProposal> FindBestProposal() {
     AddFreshStrategies();
     for (const ReusableContext& reusable : request_.reusable) AddReuseStrategies(reusable);
     std::vector<Candidate> candidates;
@@ -69,7 +112,8 @@ class PlanSearch {
     std::ranges::stable_sort(candidates, {}, get_rank);
     candidates.resize(std::min(candidates.size(), kRefinedCount));
     for (Candidate& candidate : candidates) Refine(candidate);
-    return BuildProposal(RaiseAccuracy(*std::ranges::min_element(candidates, {}, get_rank)));
+    const Candidate& best = *std::ranges::min_element(candidates, {}, get_rank);
+    return RankedProposal{GetRank(best), BuildProposal(RaiseAccuracy(best))};
   }
 
  private:
@@ -106,7 +150,7 @@ class PlanSearch {
         Strategy{.option = &option,
                  .closed_slices = {closed_slices.begin(), closed_slices.end()},
                  .held_spans = std::move(held_spans),
-                 .nodes = {nodes_.begin(), nodes_.end()},
+                 .nodes = {group_nodes_.begin(), group_nodes_.end()},
                  .workload = {.cost_model = &option.cost_model,
                               .extents = {extent},
                               .max_slice_count = max_slice_count,
@@ -198,6 +242,7 @@ class PlanSearch {
     const double recomputed_share =
         static_cast<double>(reusable_token_count_ - begin) / (request_.prompt_token_count - begin);
     candidate.score = ScoreLayout(candidate.layout, nodes_, load_weight_) +
+                      candidate.link_penalty_seconds +
                       kRecomputationPenaltySeconds * recomputed_share;
   }
 
@@ -221,6 +266,8 @@ class PlanSearch {
         };
         if (std::ranges::any_of(candidates, is_duplicate)) continue;
         Candidate& candidate = candidates.emplace_back(Candidate{&strategy, *std::move(layout)});
+        candidate.link_penalty_seconds =
+            ApplySharedLinks(strategy.option->cost_model, strategy.nodes, candidate.layout);
         UpdateScore(candidate);
         if (best_rank && GetRank(candidate) >= *best_rank) continue;
         best_rank = GetRank(candidate);
@@ -275,12 +322,13 @@ class PlanSearch {
             strategy.workload.answer_token_count};
   }
 
-  // Returns false if the session or its standby lacks memory.
+  // Returns false if the session or its standby lacks memory, or a route has no connection.
   bool Simulate(Candidate& candidate) const {
     const PlacementGraph graph = BuildGraph(BuildPlan(candidate), candidate);
     candidate.layout = graph.GetLayout();
+    candidate.link_penalty_seconds = graph.ComputeLinkPenaltySeconds();
     UpdateScore(candidate);
-    return graph.HasMemoryForSession();
+    return graph.AreRoutesConnected() && graph.HasMemoryForSession();
   }
 
   void Refine(Candidate& candidate) const {
@@ -336,6 +384,8 @@ class PlanSearch {
   const PlannerSettings& settings_;
   const PlannerModels& models_;
   std::span<const NodeCapacity> nodes_;
+  // As nodes_, but only one group accepts tasks. The standby can be outside it.
+  std::span<const NodeCapacity> group_nodes_;
   const NewRequest& request_;
   const SelectionStep* selection_step_;
   double limit_seconds_;
@@ -369,8 +419,20 @@ bool IsScoredWithSelection(const PlannerSettings& settings, const CompressionOpt
 std::optional<Proposal> SearchPlans(const PlannerSettings& settings, const PlannerModels& models,
                                     std::span<const NodeCapacity> nodes, const NewRequest& request,
                                     Duration time_limit) {
-  return PlanSearch(settings, models, nodes, request, ConvertToSeconds(time_limit))
-      .FindBestProposal();
+  const double load_weight = ComputeLoadWeight(
+      nodes, models.options.front().cost_model.CountOperations({{0, request.prompt_token_count}}));
+  std::vector<NodeCapacity> group_nodes(nodes.begin(), nodes.end());
+  std::optional<RankedProposal> best;
+  for (const std::vector<bool>& group : ListNodeGroups(nodes)) {
+    for (size_t index = 0; index < group.size(); ++index)
+      group_nodes[index].accepts_tasks = group[index];
+    std::optional<RankedProposal> found = PlanSearch(settings, models, nodes, group_nodes, request,
+                                                     ConvertToSeconds(time_limit), load_weight)
+                                              .FindBestProposal();
+    if (found && (!best || found->rank < best->rank)) best = std::move(found);
+  }
+  if (!best) return std::nullopt;
+  return std::move(best->proposal);
 }
 
 }  // namespace seqsplit

@@ -241,6 +241,26 @@ std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const 
   return balancer.BuildLayout();
 }
 
+double ApplySharedLinks(const CostModel& cost_model, std::span<const NodeCapacity> nodes,
+                        Layout& layout) {
+  const SharedLinks& links = *nodes.front().shared_links;
+  if (links.GetLinks().empty()) return 0;
+  std::vector<double> load_seconds(links.GetLinks().size());
+  double& finish_seconds = layout.back().finish_seconds;
+  for (size_t index = 1; index < layout.size(); ++index) {
+    const LayoutTask& task = layout[index];
+    const double byte_count = std::max(
+        0.0, cost_model.EstimateInputBytes(task.extent) - nodes[task.node_index].held_bytes);
+    links.VisitPath(
+        layout[index - 1].node_index, task.node_index, [&](int link, double seconds_per_byte) {
+          load_seconds[link] += byte_count * seconds_per_byte;
+          finish_seconds =
+              std::max(finish_seconds, links.GetLinks()[link].PredictSeconds(load_seconds[link]));
+        });
+  }
+  return links.ComputePenaltySeconds(load_seconds);
+}
+
 double ScoreLayout(const Layout& layout, std::span<const NodeCapacity> nodes, double load_weight) {
   const double finish_seconds = layout.back().finish_seconds;
   const NodeCapacity& owner = nodes[layout.back().node_index];

@@ -65,6 +65,11 @@ std::vector<std::vector<int>> ListNodeOrders(const Workload& workload,
 std::optional<Layout> BalanceWorkload(const Workload& workload, std::span<const NodeCapacity> nodes,
                                       std::span<const int> order);
 
+// Delays the end of `layout` until the shared links have carried its inputs, assuming that each
+// task gets them from the previous one. Returns SharedLinks::ComputePenaltySeconds of that load.
+double ApplySharedLinks(const CostModel& cost_model, std::span<const NodeCapacity> nodes,
+                        Layout& layout);
+
 // Moves tokens between the tasks of `layout`, which covers one extent. It passes each variant to
 // `try_layout`, and continues from the variant if that returns true.
 void RefineLayout(const Workload& workload, std::span<const NodeCapacity> nodes, Layout layout,

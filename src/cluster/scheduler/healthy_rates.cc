@@ -50,6 +50,9 @@ ClusterView HealthyRates::RestoreView(ClusterView view) const {
     if (node.memory_budget_bytes > 0) assumed.memory_budget_bytes = node.memory_budget_bytes;
     node = std::move(assumed);
   }
+  for (auto& [id, node] : view.nodes) {
+    if (node.stores_records) node.topology.unreachable_peers.clear();
+  }
   RemoveReservations(view);
   return view;
 }

@@ -30,12 +30,7 @@ void RecentProposals::AddEntry(Entry entry, const ClusterView& view, const Place
     entry.backlog_end_times.try_emplace(task.node, start_time).first->second +=
         std::max(task.predicted_busy_time, task.predicted_send_time);
   }
-  for (const auto& [link, busy_time] : placement.link_busy_times) {
-    const auto backlog = view.link_backlogs.find(link);
-    entry.link_free_times[link] =
-        entry.time + busy_time +
-        (backlog == view.link_backlogs.end() ? Duration() : backlog->second);
-  }
+  entry.link_reservations = {view, placement};
   entries_.push_back(std::move(entry));
 }
 
@@ -84,10 +79,8 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
     const bool yields = entry.request.work_class() > wire::WORK_CLASS_DEADLINE;
     const bool is_ahead = entry.request.work_class() <= request.work_class() &&
                           (yields ? entry.request_key != key : is_unreported);
-    for (const auto& [link, free_time] : entry.link_free_times) {
-      if (entry.request_key != key && entry.request.work_class() <= request.work_class())
-        view.link_backlogs[link] = std::max(view.link_backlogs[link], free_time - now);
-    }
+    if (entry.request_key != key && entry.request.work_class() <= request.work_class())
+      entry.link_reservations.AddBacklogs(now - entry.time, view.link_backlogs);
     const Duration delay =
         entry.prefill_end_time - entry.time - Duration(entry.proposal.predicted_first_token_us());
     for (const wire::PlacedTask& task : entry.proposal.placement().tasks()) {

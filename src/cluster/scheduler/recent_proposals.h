@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/planner/link_reservations.h"
 #include "cluster/scheduler/request_table.h"
 
 namespace seqsplit {
@@ -18,7 +19,7 @@ class RecentProposals {
     Instant time;
     Instant prefill_end_time;  // As predicted, and later as its gateway projects it.
     std::map<NodeId, Instant> backlog_end_times;
-    std::map<LinkId, Instant> link_free_times;
+    LinkReservations link_reservations;
     bool is_refused = false;  // As in RequestLease.
   };
 

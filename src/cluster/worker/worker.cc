@@ -15,7 +15,6 @@ namespace {
 constexpr double kDecodeSampleWeight = 0.05;
 constexpr double kMinDecodeTimeFactor = 0.25;
 constexpr double kMaxDecodeTimeFactor = 8;
-constexpr double kRateSampleWeight = 0.4;
 // A session with fewer tokens left ends before a move would pay.
 constexpr int kMinMovedTokenCount = 64;
 
@@ -298,10 +297,9 @@ void Worker::HandleExecutorEvent(ExecutorEvent event) {
     RecordDecodeStep(*step);
   } else if (const auto* layer = std::get_if<LayerCompleted>(&event)) {
     WorkerJob* job = FindJob(layer->task_id);
-    const std::optional<double> rate = job != nullptr ? job->HandleLayer(*layer) : std::nullopt;
-    if (!rate) return;
-    const double weight = operations_per_second_ > 0 ? kRateSampleWeight : 1;
-    operations_per_second_ += weight * (*rate - operations_per_second_);
+    prefill_meter_.HandleTrialLayer(*layer);
+    if (const auto sample = job != nullptr ? job->HandleLayer(*layer) : std::nullopt)
+      prefill_meter_.RecordProgress(layer->task_id, layer->layer, *sample);
   }
 }
 
@@ -342,6 +340,7 @@ void Worker::HandleTick() {
   UpdateFlexPause();
   MaintainStandbys();
   for (auto& [key, job] : jobs_) job.HandleTick(FindQueueTime(job.GetPriority()));
+  prefill_meter_.HandleTick(IsIdle(), [&](TaskId task_id) { return FindJob(task_id) != nullptr; });
   standby_copies_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();

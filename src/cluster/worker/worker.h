@@ -10,6 +10,7 @@
 
 #include "cluster/heads/head_service.h"
 #include "cluster/replication.pb.h"
+#include "cluster/worker/prefill_meter.h"
 #include "cluster/worker/standby_copies.h"
 #include "cluster/worker/worker_job.h"
 
@@ -99,7 +100,7 @@ class Worker {
   std::map<JobKey, WorkerJob> jobs_;
   std::set<CallId> pause_call_ids_;
   std::set<TaskId> paused_task_ids_;
-  double operations_per_second_ = 0;
+  PrefillMeter prefill_meter_{context_};
   double decode_time_factor_ = 1;
   Instant next_reclaim_time_;
   Duration excess_rebuild_delay_{0};  // By new requests, beyond their share.

@@ -265,7 +265,7 @@ void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
   SendReport();
 }
 
-std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
+std::optional<PrefillSample> WorkerJob::HandleLayer(const LayerCompleted& event) {
   Task& task = tasks_.at(event.task_id);
   wire::TaskProgress& progress = task.progress;
   progress.set_completed_layer_count(event.layer + 1);
@@ -276,9 +276,10 @@ std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
       context_.planner.ComputeOperationShares(plan_, range).GetCompletedShare(event.layer + 1);
   task.remaining_share = 1 - completed_share;
   task.projected_compute_time = ScaleDuration(Duration(progress.compute_us()), 1 / completed_share);
-  if (!HasPassedAllLayers(task)) return std::nullopt;
-  progress.set_finish_us((context_.GetTime() - start_time_).count());
-  SendReport();
+  if (HasPassedAllLayers(task)) {
+    progress.set_finish_us((context_.GetTime() - start_time_).count());
+    SendReport();
+  }
   const double operation_count = context_.planner.CountOperations(plan_, range);
   const double fixed_operation_count =
       context_.planner.CountOperations(plan_, {range.begin, range.begin + 1});
@@ -286,8 +287,10 @@ std::optional<double> WorkerJob::HandleLayer(const LayerCompleted& event) {
       progress.compute_us() <= 0) {
     return std::nullopt;
   }
-  return (operation_count + 1e9 * static_cast<double>(task.placed.transfer_giga_operations())) /
-         ConvertToSeconds(Duration(progress.compute_us()));
+  return PrefillSample{
+      (operation_count + 1e9 * static_cast<double>(task.placed.transfer_giga_operations())) /
+          ConvertToSeconds(task.projected_compute_time),
+      Duration(progress.compute_us()), context_.GetTime()};
 }
 
 bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment) {

@@ -50,8 +50,8 @@ class WorkerJob {
   void HandleChunk(ChunkProduced event);
   void HandleToken(const TokenProduced& event);
   void HandleTaskEnd(const TaskEnded& event);
-  // Returns the task's operations per second after its last layer, if it is long enough to tell.
-  std::optional<double> HandleLayer(const LayerCompleted& event);
+  // Returns the task's rate up to this layer, if the task is long enough to tell.
+  std::optional<PrefillSample> HandleLayer(const LayerCompleted& event);
 
   // Continues as the job of `assignment`, which is for the same response, and sends the tokens that
   // `gateway` lacks. Returns false if that job does not generate here, or knows more tokens and

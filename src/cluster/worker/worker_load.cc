@@ -65,7 +65,7 @@ WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
   const MemoryLedger ledger = BuildLedger();
   // Growth that the budget cannot cover is not reserved; it will reclaim memory.
   const int64_t used_bytes = ledger.CountBytes(MemoryRole::kStandby);
-  WorkerLoad load{.operations_per_second = operations_per_second_,
+  WorkerLoad load{.latest_prefill = prefill_meter_.GetLatestSample(),
                   .decode_time_factor = decode_time_factor_,
                   .memory_reserved_bytes = std::min(ledger.CountReservedBytes(),
                                                     std::max(used_bytes, ledger.GetBudgetBytes())),

@@ -12,20 +12,9 @@
 namespace seqsplit {
 namespace {
 
-// The length of a typical slice, because the rate depends on it. Only the first layers are run.
-constexpr int kTokenCount = 2048;
+// Only the first layers are run.
 constexpr size_t kMinLayerCount = 4;
 constexpr std::chrono::milliseconds kMinDuration(400);
-
-StartTask BuildWarmUpTask(const ModelShape& shape) {
-  const int token_count = std::min(kTokenCount, shape.max_position_count - 1);
-  std::vector<TokenId> tokens(token_count);
-  for (int position = 0; position < token_count; ++position) {
-    tokens[position] = position % shape.vocabulary_size;
-  }
-  const auto header = std::make_shared<wire::ResponseHeader>(BuildGreedyHeader(shape, tokens, 1));
-  return {.task_id = 1, .header = header, .range = {0, token_count}, .generates = true};
-}
 
 // Returns the times that the first layers would take without other programs; never that of the last
 // layer, which does less.
@@ -59,22 +48,10 @@ Result<std::vector<int64_t>> TimeLayers(const Model& model, const StartTask& tas
 
 }  // namespace
 
-wire::ResponseHeader BuildGreedyHeader(const ModelShape& shape,
-                                       std::span<const TokenId> prompt_tokens,
-                                       int max_token_count) {
-  wire::ResponseHeader header;
-  header.mutable_prompt_tokens()->Assign(prompt_tokens.begin(), prompt_tokens.end());
-  *header.mutable_plan() =
-      EncodePlan({.model_hash = shape.model_hash, .slices = {{0, header.prompt_tokens_size()}}});
-  header.mutable_sampling()->set_top_p(1);
-  header.mutable_sampling()->set_max_tokens(max_token_count);
-  return header;
-}
-
 Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
                                          int thread_count) {
   const ModelShape& shape = model.config.shape;
-  const StartTask task = BuildWarmUpTask(shape);
+  const StartTask task = BuildSyntheticTask(shape, kTypicalSliceTokenCount);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<int64_t> times_us, TimeLayers(model, task, thread_count));
   // The lower median leaves out the first layer's page faults.
   std::ranges::sort(times_us);

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cluster/planner.h"
+#include "cluster/synthetic_task.h"
 #include "model/model.h"
 #include "plan/record.h"
 
@@ -16,9 +17,5 @@ struct ComputeRates {
 // what it would be without other programs.
 Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
                                          int thread_count);
-
-// Returns a header with one slice and temperature 0.
-wire::ResponseHeader BuildGreedyHeader(const ModelShape& shape,
-                                       std::span<const TokenId> prompt_tokens, int max_token_count);
 
 }  // namespace seqsplit

@@ -28,6 +28,12 @@ constexpr std::chrono::minutes kPeakLifetime(10);
 constexpr double kMaxCheckedBitsPerSecond = 50e6;
 // Other traffic and busy processors can explain a measurement down to this share of the estimate.
 constexpr double kInterferenceRatio = 0.3;
+// Until the scheduler states the count.
+constexpr int kAssumedSharingNodeCount = 64;
+// A slower link of its own is still checked as often as a channel of this rate.
+constexpr double kMinBudgetedBitsPerSecond = 350e6;
+// A check shows rates up to this one even over a Wi-Fi round trip.
+constexpr double kMaxCheckOnlyBitsPerSecond = 25e6;
 constexpr size_t kPartnerCount = 3;
 constexpr double kMinSampleBitCount = 8 * 16384;
 // Two rates agree if the lower is at least this share of the higher.
@@ -54,26 +60,76 @@ LinkProber::LinkProber(const asio::any_io_executor& executor, PeerNetwork& netwo
       send_{true, view.nodes.at(view.self).send_bits_per_second, asio::steady_timer(executor)},
       receive_{false, view.nodes.at(view.self).receive_bits_per_second,
                asio::steady_timer(executor)},
-      phase_(milliseconds(random_() % kCheckInterval.count())) {
+      phase_(std::uniform_real_distribution()(random_)) {
+  const NodeView& self = view.nodes.at(view.self);
+  if (!self.stores_records) budget_.SetSharingNodeCount(kAssumedSharingNodeCount);
   SpawnCoroutine(executor, MonitorDirection(send_));
   SpawnCoroutine(executor, MonitorDirection(receive_));
 }
 
+void LinkProber::SetSharingNodeCount(int count) {
+  const Clock::duration interval = GetCheckInterval();
+  budget_.SetSharingNodeCount(count);
+  if (2 * GetCheckInterval() > interval) return;
+  send_.check_timer.cancel();
+  receive_.check_timer.cancel();
+}
+
+asio::awaitable<double> LinkProber::MeasureFlow(bool is_sending, NodeId partner) {
+  flow_time_ = Clock::now();
+  const double rate = co_await probes_.RunFlow(is_sending, std::move(partner));
+  Direction& direction = is_sending ? send_ : receive_;
+  if (rate > 1.1 * direction.bits_per_second) SetEstimate(direction, rate);
+  co_return rate;
+}
+
+LinkProber::Clock::duration LinkProber::GetCheckInterval() const {
+  const NodeTopology& topology = view_.nodes.at(view_.self).topology;
+  double rate = std::max(send_.peak_bits_per_second, kMinBudgetedBitsPerSecond);
+  for (const Zone* zone : {&topology.channel, &topology.site}) {
+    if (zone->bits_per_second > 0) rate = std::min(rate, zone->bits_per_second);
+  }
+  return std::max<Clock::duration>(kCheckInterval,
+                                   budget_.ComputeCheckInterval(2 * 8 * kCheckBytes, rate));
+}
+
 asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
   while (true) {
-    co_await ObserveTraffic(direction);
+    const bool is_confirmed = co_await ObserveTraffic(direction);
+    if ((is_confirmed && !IsMeasurementDue(direction)) || Clock::now() - flow_time_ < kProbeTimeout)
+      continue;
     const std::vector<NodeId> partners = SelectPartners(direction);
     if (partners.empty()) continue;
     Verdict verdict = Verdict::kUnknown;
     if (!IsMeasurementDue(direction)) {
       verdict = co_await CheckEstimate(direction, partners);
     }
-    if (verdict != Verdict::kUnchanged) co_await MeasureRate(direction, partners, verdict);
+    if (verdict == Verdict::kUnchanged) continue;
+    const Instant start_time = ReadProbeClock();
+    if (direction.IsMeasured() && !budget_.AllowsMeasurement(start_time)) {
+      ApplyCheckAlone(direction, verdict);
+      continue;
+    }
+    co_await MeasureRate(direction, partners, verdict);
+    budget_.ChargeMeasurement(ReadProbeClock() - start_time, ReadProbeClock());
+  }
+}
+
+// Without the budget for a measurement, checks still show a collapse of the link and its end.
+void LinkProber::ApplyCheckAlone(Direction& direction, Verdict verdict) {
+  const double check_rate = std::max(direction.check_rate, direction.previous_check_rate);
+  if (verdict == Verdict::kSlower && direction.previous_check_rate > 0 &&
+      check_rate < std::min(kMaxCheckOnlyBitsPerSecond, direction.bits_per_second)) {
+    direction.peak_time = Clock::now();
+    SetEstimate(direction, check_rate);
+  } else if (verdict == Verdict::kFaster) {
+    SetEstimate(direction, std::max(direction.check_rate, direction.peak_bits_per_second));
   }
 }
 
 bool LinkProber::IsMeasurementDue(const Direction& direction) const {
   if (!direction.IsMeasured()) return true;
+  if (!budget_.AllowsMeasurement(ReadProbeClock())) return false;
   const Clock::duration age = Clock::now() - direction.measurement_time;
   const bool is_below_peak =
       direction.bits_per_second > kMaxCheckedBitsPerSecond &&
@@ -84,28 +140,33 @@ bool LinkProber::IsMeasurementDue(const Direction& direction) const {
          (age >= direction.measurement_interval && !IsAnyPrefillRunning(view_));
 }
 
-asio::awaitable<void> LinkProber::ObserveTraffic(Direction& direction) {
+asio::awaitable<bool> LinkProber::ObserveTraffic(Direction& direction) {
   const double start_bit_count = probes_.CountBits(direction.is_sending);
   const Clock::time_point start_time = Clock::now();
   // The two directions take turns, with an offset that keeps the nodes from probing in step.
-  const Clock::duration phase = direction.is_sending ? phase_ : phase_ + kCheckInterval / 2;
-  co_await WaitOnTimer(
-      direction.check_timer,
-      direction.IsMeasured()
-          ? kCheckInterval - (start_time.time_since_epoch() + phase) % kCheckInterval
-          : kFirstMeasurementDelay + phase_ / 4);
+  const Clock::duration interval = direction.IsMeasured() ? GetCheckInterval() : kCheckInterval;
+  const auto phase = std::chrono::duration_cast<Clock::duration>(
+      interval * (direction.is_sending ? phase_ : phase_ + 0.5));
+  co_await WaitOnTimer(direction.check_timer,
+                       direction.IsMeasured()
+                           ? interval - (start_time.time_since_epoch() + phase) % interval
+                           : kFirstMeasurementDelay + phase / 4);
   const Seconds elapsed = Clock::now() - start_time;
   const double rate = (probes_.CountBits(direction.is_sending) - start_bit_count) / elapsed.count();
   if (elapsed >= kMinObservationTime && rate > 1.1 * direction.bits_per_second)
     SetEstimate(direction, rate);
+  co_return elapsed >= kMinObservationTime&& AreRatesClose(rate, direction.bits_per_second);
 }
 
 asio::awaitable<LinkProber::Verdict> LinkProber::CheckEstimate(
     Direction& direction, const std::vector<NodeId>& partners) {
   Verdict verdict = Verdict::kUnchanged;
+  direction.previous_check_rate = std::exchange(direction.check_rate, 0);
   for (const NodeId& partner : partners) {
     const Sample sample = co_await probes_.RunProbe(direction.is_sending, partner, kCheckBytes);
     if (!view_.IsReachable(partner)) continue;
+    direction.check_rate =
+        std::max(direction.check_rate, sample.bit_count / sample.elapsed.count());
     const Seconds expected(sample.bit_count / direction.bits_per_second);
     if (1.5 * std::max(sample.elapsed - sample.round_trip_time, sample.elapsed / 2) +
             kSchedulingAllowance <
@@ -116,6 +177,7 @@ asio::awaitable<LinkProber::Verdict> LinkProber::CheckEstimate(
       co_return Verdict::kUnchanged;
     }
     verdict = Verdict::kSlower;
+    if (!budget_.AllowsMeasurement(ReadProbeClock())) break;
   }
   co_return verdict;
 }

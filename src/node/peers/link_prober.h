@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/membership.h"
+#include "cluster/zones/probe_budget.h"
 #include "net/coroutine.h"
 #include "node/peers/peer_network.h"
 #include "node/peers/probe_exchange.h"
@@ -15,12 +16,17 @@ namespace seqsplit {
 // Measures the send and receive rates of this node's own link; journal/link-measurement.md gives
 // the reasons. A transfer is limited by the slower end, so a rate is the maximum over several of
 // the fastest peers. It counts all of this node's traffic during a probe, so it holds under load.
-// Used on the event loop's thread only.
+// Real transfers near the estimate replace the probes, which stay within a ProbeBudget. Used on the
+// event loop's thread only.
 class LinkProber {
  public:
   // `network` and `view` must outlive the prober. `on_rates` runs whenever an estimate changes.
   LinkProber(const asio::any_io_executor& executor, PeerNetwork& network, const ClusterView& view,
              std::function<void(LinkRatesMeasured)> on_rates);
+
+  void SetSharingNodeCount(int count);
+  // As ProbeExchange::RunFlow. The estimate rises to the result.
+  asio::awaitable<double> MeasureFlow(bool is_sending, NodeId partner);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -37,6 +43,9 @@ class LinkProber {
     Clock::time_point measurement_time;
     Clock::duration measurement_interval{0};
     double unconfirmed_low_rate = 0;
+    // The highest rates of the latest two checks.
+    double check_rate = 0;
+    double previous_check_rate = 0;
     // The estimate before its last large decrease, or else the current one.
     double peak_bits_per_second = 0;
     Clock::time_point peak_time;
@@ -47,13 +56,16 @@ class LinkProber {
 
   asio::awaitable<void> MonitorDirection(Direction& direction);
   bool IsMeasurementDue(const Direction& direction) const;
-  asio::awaitable<void> ObserveTraffic(Direction& direction);
+  Clock::duration GetCheckInterval() const;
+  // Returns true if the traffic confirms the estimate.
+  asio::awaitable<bool> ObserveTraffic(Direction& direction);
   asio::awaitable<Verdict> CheckEstimate(Direction& direction, const std::vector<NodeId>& partners);
   asio::awaitable<void> MeasureRate(Direction& direction, const std::vector<NodeId>& partners,
                                     Verdict verdict);
   // Returns 0 without a usable sample, and stops early at `sufficient_rate`.
   asio::awaitable<double> MeasurePath(Direction& direction, const NodeId& partner,
                                       double sufficient_rate);
+  void ApplyCheckAlone(Direction& direction, Verdict verdict);
   std::vector<NodeId> SelectPartners(const Direction& direction);
   void SetEstimate(Direction& direction, double bits_per_second);
 
@@ -61,10 +73,12 @@ class LinkProber {
   const ClusterView& view_;
   const std::function<void(LinkRatesMeasured)> on_rates_;
   ProbeExchange probes_;
+  ProbeBudget budget_;
+  Clock::time_point flow_time_;  // Of the start of the latest survey flow.
   Direction send_;
   Direction receive_;
   std::minstd_rand random_{std::random_device()()};
-  const Clock::duration phase_;
+  const double phase_;  // A share of the check interval.
 };
 
 }  // namespace seqsplit

@@ -8,6 +8,7 @@
 #include "simulator/fake_model.h"
 #include "simulator/recovery_checker.h"
 #include "simulator/scenarios/scripted_clients.h"
+#include "simulator/simulated_survey.h"
 
 namespace seqsplit::simulator {
 namespace {
@@ -41,7 +42,17 @@ struct Command {
 };
 
 ClusterProfile BuildProfile(const Command& command) {
-  ClusterProfile profile = BuildOfficeProfile(command.GetInteger("machines", 6));
+  ClusterProfile profile =
+      command.name == "firm"
+          ? BuildFirmProfile(command.GetInteger("machines", 5), command.GetInteger("lent", 64),
+                             command.GetNumber("uplink_mbit", 1000) * 1e6)
+          : BuildOfficeProfile(command.GetInteger("machines", 6));
+  if (command.GetInteger("shares_channel", 0) != 0) ShareOfficeChannel(profile);
+  if (const std::string zones = command.GetText("zones"); !zones.empty()) {
+    for (auto& node : profile.nodes)
+      node.hardware.topology.source =
+          zones == "ignored" ? ZoneSource::kMeasured : ZoneSource::kConfigured;
+  }
   if (command.GetInteger("is_compressed", 0) != 0) profile.model_hash = kCompressedLargeModelHash;
   if (command.GetInteger("has_coarse_summary", 0) != 0) profile.model_hash = kCoarseLargeModelHash;
   if (const int64_t megabyte_count = command.GetInteger("memory_mb", 0); megabyte_count > 0) {
@@ -66,6 +77,7 @@ class ScenarioRunner {
     const std::string& verb = command.verb;
     if (verb == "expect" || verb == "report") return FormatMetrics(command);
     if (verb == "memory") return FormatMemory();
+    if (verb == "zones") return FormatZones();
     if (verb == "request" || verb == "prefill") {
       trace_.TracePrincipal(command.GetText("principal", command.name));
       StartClient(command, FindNode(command.GetText("gateway", "n0")));
@@ -185,6 +197,11 @@ class ScenarioRunner {
       const double share = command.GetNumber("share", 1);
       cluster_.GetNode(index).executor->SetCpuShare(share);
       post_measurement(CpuShareMeasured{share});
+    } else if (command.verb == "steal") {
+      cluster_.GetNode(index).executor->SetStealTime(command.GetInteger("percent", 0),
+                                                     command.GetNumber("share", 1));
+    } else if (command.verb == "sleep") {
+      ScheduleSleep(command, index);
     } else if (command.verb == "link") {
       const double rate = command.GetNumber("mbit", 900) * 1e6;
       cluster_.GetNetwork().SetLink(index,
@@ -202,6 +219,39 @@ class ScenarioRunner {
       cluster_.GetNode(index).core->IsIdle() ? cluster_.Crash(index, /*is_silent=*/false)
                                              : ExitWhenIdle(index);
     });
+  }
+
+  void ScheduleSleep(const Command& command, int first_index) {
+    for (int count = 0; count < command.GetInteger("count", 1); ++count) {
+      environment_.Schedule(
+          ConvertToDuration(count * command.GetNumber("interval_s", 5)), [=, this] {
+            std::vector<int> indexes = cluster_.ListRunningNodes();
+            std::erase_if(indexes, [&](int index) {
+              return index < first_index || !cluster_.GetNode(index).IsActive();
+            });
+            if (indexes.empty()) return;
+            const int index = environment_.DrawElement(indexes);
+            cluster_.Pause(index);
+            environment_.Schedule(ConvertToDuration(command.GetNumber("duration_s", 30)),
+                                  [=, this] { cluster_.Resume(index); });
+          });
+    }
+  }
+
+  std::vector<std::string> FormatZones() const {
+    std::map<std::string, std::string> members;
+    for (const int index : cluster_.ListRunningNodes()) {
+      const ClusterView& view = cluster_.GetNode(index).GetView();
+      const NodeTopology& topology = view.nodes.at(view.self).topology;
+      if (topology.source == ZoneSource::kUnknown) members["unknown"] += " " + view.self;
+      for (const Zone& zone : {topology.channel, topology.site})
+        members[zone.name] += " " + view.self;
+    }
+    std::vector<std::string> lines;
+    for (const auto& [name, nodes] : members) {
+      if (!name.empty()) lines.push_back(fmt::format("{}:{}", name, nodes));
+    }
+    return lines;
   }
 
   void CorruptTokens(const NodeId& node) {
@@ -251,6 +301,7 @@ class ScenarioRunner {
   std::mt19937_64 arrival_random_;  // Separate, so that two builds get the same arrivals.
   SimulatedCluster cluster_;
   RecoveryChecker recovery_checker_{environment_, cluster_};
+  SimulatedSurvey survey_{environment_, cluster_};
   MessageTrace trace_;
   ScriptedClients clients_{environment_, cluster_, trace_};
 };

@@ -6,6 +6,9 @@
 //   cluster office [machines=6] [memory_mb=]  Starts n0, n1, ... The next node is a lent laptop.
 //                  [is_compressed=0]          By default, plans for over 8,000 tokens are lossless.
 //                  [has_coarse_summary=0]     With 1, plans have clusters and a coarse summary.
+//                  [shares_channel=0]         With 1, the Wi-Fi machines are on one channel.
+//                  [zones=configured|ignored] By default, a survey measures them.
+//   cluster firm [machines=5] [lent=64] [uplink_mbit=1000] ...  See BuildFirmProfile.
 //   request NAME [gateway=n0] [tokens=1600] [answer=100] [deadline_s=4] [key=] [principal=NAME]
 //                [question=0]                 One principal always sends the same document.
 //                [group=]                     Its principals share cached contexts.
@@ -24,6 +27,9 @@
 //   isolate NODE, reconnect NODE              Blocks or unblocks all its links in both directions.
 //   cpu NODE share=, link NODE mbit=          The node measures the change a second later,
 //                                             unless is_measured=0.
+//   steal NODE percent= share=                See FakeExecutor::SetStealTime. No meter shows it.
+//   sleep NODE [count=1] [interval_s=5] [duration_s=30]  Pauses random nodes from NODE on.
+//   zones                                     Prints the nodes of each zone.
 //   corrupt NODE                              Its tokens get wrong logits hashes.
 //   expect PREFIX min_METRIC= max_METRIC=     Prints the metrics that are out of bounds.
 //   report PREFIX                             Prints all metrics of the clients named PREFIX*.

@@ -149,6 +149,8 @@ struct NodeCore::Components {
     }
   }
 
+  void HandleInput(const ExternalMemory& memory) { worker.SetExternalMemory(memory); }
+
   void HandleInput(const SpanFileEvent& event) {
     worker.HandleSpanFileEvent(event);
     if (std::holds_alternative<SpanFilesFound>(event))
@@ -316,6 +318,10 @@ const std::optional<RejoinRequest>& NodeCore::GetRejoinRequest() const {
 }
 
 int64_t NodeCore::CountCacheBytes() const { return components_->worker.GetCache().CountBytes(); }
+
+int64_t NodeCore::CountUnneededBytes() const {
+  return components_->worker.BuildLedger().CountUnneededBytes();
+}
 
 bool NodeCore::AwaitsCopies() const { return components_->replication.AwaitsCopies(); }
 

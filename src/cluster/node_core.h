@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "cluster/cluster_settings.h"
+#include "cluster/external_memory.h"
 #include "cluster/membership.h"
 #include "cluster/outbox.h"
 #include "cluster/peer_identity.h"
@@ -41,7 +42,7 @@ struct CallClosed {
 // request.
 using CoreInput =
     std::variant<Tick, MessageReceived, ConnectionReset, CallStarted, CallClosed, ExecutorEvent,
-                 StoreEvent, SpanFileEvent, MembershipInput, PeerIdentities>;
+                 StoreEvent, SpanFileEvent, MembershipInput, PeerIdentities, ExternalMemory>;
 
 struct CoreSettings {
   MembershipSettings membership;
@@ -103,6 +104,9 @@ class NodeCore {
 
   // Returns the bytes of the spans in this node's memory.
   int64_t CountCacheBytes() const;
+  // Returns the budget that no reservation or takeover needs. It is the limit of
+  // ExternalMemory::optional_bytes, and of a further increase of request_bytes.
+  int64_t CountUnneededBytes() const;
 
  private:
   struct Components;

@@ -22,8 +22,6 @@ struct TaskInput {
   ContextSpan span;
   NodeId source;
   int usable_end = 0;
-  // Set if the owner lacks the memory to keep the span beside its cache: another node that has it.
-  NodeId standby_source;
 };
 
 struct PlacedTask {
@@ -62,7 +60,6 @@ struct Placement {
   // Both are true except for a stage of a rebuild; see Planner::PlaceRebuildStage.
   bool last_task_generates = true;
   bool last_task_exports_rows = true;
-  bool can_stall = false;  // See PlacementGraph::CanOwnerServeInputs.
 };
 
 }  // namespace seqsplit

@@ -67,12 +67,22 @@ std::span<const KvBlock> AttentionBatch::TakeRemainingBlocks(Tile& tile,
 void AttentionBatch::FinishTile(const Tile& tile, AttentionState& state) const {
   const int window_token_count = GetWindowTokenCount();
   const auto blocks = tile.cache->GetBlocks(kv_layer_, tile.kv_head, tile.first_position);
-  for (size_t index = tile.folded_block_count; index < blocks.size(); ++index) {
-    const int distance = static_cast<int>(index) * kBlockTokenCount;
+  const int decoded_count = std::ssize(blocks);
+  const int block_count = decoded_count + tile.cache->CountEncodedBlocks(kv_layer_, tile.kv_head);
+  for (int index = tile.folded_block_count; index < block_count; ++index) {
+    const int distance = index * kBlockTokenCount;
     // The first position of the tile's block sees furthest back.
     if (distance - (kBlockTokenCount - 1) >= window_token_count) break;
-    state.FoldCausal(blocks[index], distance + tile.first_position % kBlockTokenCount,
-                     window_token_count);
+    const KvBlock block =
+        index < decoded_count
+            ? blocks[index]
+            : tile.cache->LoadEncodedBlock(kv_layer_, tile.kv_head, index - decoded_count);
+    if (index < window_token_count / kBlockTokenCount) {
+      state.Fold({&block, 1});
+    } else {
+      state.FoldCausal(block, distance + tile.first_position % kBlockTokenCount,
+                       window_token_count);
+    }
   }
   state.Finish(tile.queries);
   runtime_.integrity.RecordCheck(state.WereBlocksIntact(), "cached rows");

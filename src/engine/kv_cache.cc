@@ -8,17 +8,14 @@
 
 #include "base/integer_math.h"
 #include "engine/block_codec.h"
-#include "kernels/checksum.h"
+#include "kernels/aligned_buffer.h"
 #include "plan/chunk_layout.h"
 
 namespace seqsplit {
 namespace {
 
-// Returns the first offset from `offset` on at which `byte_count` bytes lie in one slab.
-size_t FindBlockOffset(size_t offset, size_t byte_count) {
-  const bool fits = offset % Slab::kByteCount + byte_count <= Slab::kByteCount;
-  return fits ? offset : RoundUpToMultiple(offset, Slab::kByteCount);
-}
+// One item of a parallel loop decodes this many EncodedRows, which often share an attention block.
+constexpr int kDecodeBatchSize = 8;
 
 }  // namespace
 
@@ -48,7 +45,8 @@ std::unique_ptr<KvCache> KvCache::ForkCache() const {
     fork->chunks_.SkipLayer(layer);
     for (std::vector<KvBlock>& blocks : fork->layers_[layer].heads) {
       if (blocks.empty()) continue;
-      const KvBlock newest = std::exchange(blocks.front(), fork->AllocateBlock(layer));
+      const KvBlock newest =
+          std::exchange(blocks.front(), fork->arena_.AllocateBlock(shape_.GetHeadSize(layer)));
       std::copy_n(newest.GetData(), KvBlock::GetByteCount(shape_.GetHeadSize(layer)),
                   blocks.front().GetData());
     }
@@ -56,48 +54,41 @@ std::unique_ptr<KvCache> KvCache::ForkCache() const {
   return fork;
 }
 
-KvBlock KvCache::AllocateBlock(int layer) {
-  const size_t byte_count = KvBlock::GetByteCount(shape_.GetHeadSize(layer));
-  const size_t offset = FindBlockOffset(allocated_byte_count_, byte_count);
-  allocated_byte_count_ = offset + byte_count;
-  const size_t slab_index = offset / Slab::kByteCount;
-  if (slab_index == slabs_.size()) slabs_.push_back(runtime_.memory.AcquireSlab());
-  slabs_[slab_index]->is_populated = true;
-  return {slabs_[slab_index]->bytes.get() + offset % Slab::kByteCount, shape_.GetHeadSize(layer)};
+void KvCache::SetContextStorage(ContextStorage storage) {
+  storage_ = storage;
+  ReleaseTransientContext();
+}
+
+void KvCache::ReleaseTransientContext() {
+  if (storage_ != ContextStorage::kEncoded) return;
+  DiscardContextBlocks();
+  releasable_arena_.ReleaseSlabs();
+}
+
+BlockArena& KvCache::GetContextArena() {
+  return storage_ == ContextStorage::kDecoded ? arena_ : releasable_arena_;
+}
+
+size_t KvCache::CountContextBytes(int layer) const {
+  size_t block_count = 0;
+  for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
+    if (holds_head_[shape_.GetHeadIndex(layer, kv_head)])
+      block_count += CountContextBlocks(layer, kv_head);
+  }
+  return block_count * KvBlock::GetByteCount(shape_.GetHeadSize(layer));
 }
 
 bool KvCache::ReserveLayers(int end) {
-  size_t end_offset = 0;
+  const int own_block_count = DivideRoundingUp(end - GetBlockBegin(begin_), kBlockTokenCount);
+  size_t byte_count = 0;
   for (int layer = 0; layer < shape_.layer_count; ++layer) {
-    const size_t byte_count = KvBlock::GetByteCount(shape_.GetHeadSize(layer));
+    if (storage_ == ContextStorage::kDecoded) byte_count += CountContextBytes(layer);
     for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
-      if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
-      const int block_count = CountContextBlocks(layer, kv_head) +
-                              DivideRoundingUp(end - GetBlockBegin(begin_), kBlockTokenCount);
-      for (int block = 0; block < block_count; ++block) {
-        end_offset = FindBlockOffset(end_offset, byte_count) + byte_count;
-      }
+      if (holds_head_[shape_.GetHeadIndex(layer, kv_head)])
+        byte_count += own_block_count * KvBlock::GetByteCount(shape_.GetHeadSize(layer));
     }
   }
-  while (slabs_.size() * Slab::kByteCount < end_offset)
-    slabs_.push_back(runtime_.memory.AcquireSlab());
-  return runtime_.RunUntilYield(std::ssize(slabs_), populated_slab_count_,
-                                [&](int index) { slabs_[index]->Populate(); });
-}
-
-// As ReserveLayers, for a cache that grows by one layer at a time.
-void KvCache::ReserveContext(int layer) {
-  size_t end_offset = allocated_byte_count_;
-  for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
-    if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
-    end_offset +=
-        CountContextBlocks(layer, kv_head) * KvBlock::GetByteCount(shape_.GetHeadSize(layer));
-  }
-  const size_t first_index = slabs_.size();
-  while (slabs_.size() * Slab::kByteCount < end_offset)
-    slabs_.push_back(runtime_.memory.AcquireSlab());
-  runtime_.pool.ParallelFor(static_cast<int>(slabs_.size() - first_index),
-                            [&](int index) { slabs_[first_index + index]->Populate(); });
+  return arena_.ReserveBytesUntilYield(byte_count);
 }
 
 void KvCache::ExtendRows(int layer, int end) {
@@ -110,14 +101,15 @@ void KvCache::ExtendRows(int layer, int end) {
     if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
     std::vector<KvBlock>& blocks = layer_blocks.heads[kv_head];
     blocks.insert(blocks.begin(), new_block_count, {});
-    for (int index = 0; index < new_block_count; ++index) blocks[index] = AllocateBlock(layer);
+    for (int index = 0; index < new_block_count; ++index)
+      blocks[index] = arena_.AllocateBlock(shape_.GetHeadSize(layer));
     if (end < layer_blocks.allocated_end) blocks.front().Clear();
     if (starts_inside_block) blocks[new_block_count - 1].Clear();
   }
 }
 
 void KvCache::DiscardLayers() {
-  allocated_byte_count_ = 0;
+  arena_.DiscardBlocks();
   for (LayerBlocks& layer_blocks : layers_) {
     for (std::vector<KvBlock>& blocks : layer_blocks.heads) blocks.clear();
   }
@@ -139,61 +131,106 @@ int KvCache::CountContextBlocks(int layer, int kv_head) const {
   return HeadMask(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_).GetBlockCount();
 }
 
-std::vector<KvBlock> KvCache::AllocateContextBlocks(int layer, const HeadMask& mask) {
-  std::vector<KvBlock> blocks(mask.GetBlockCount());
-  for (KvBlock& block : blocks) block = AllocateBlock(layer);
-  if (const auto index = mask.FindPartialBlock()) blocks[*index].Clear();
-  return blocks;
+int KvCache::CountEncodedBlocks(int layer, int kv_head) const {
+  return layers_[layer].IsOnlyEncoded() ? CountContextBlocks(layer, kv_head) : 0;
+}
+
+KvBlock KvCache::LoadEncodedBlock(int layer, int kv_head, int block_index) const {
+  thread_local AlignedBuffer<std::byte> scratch;
+  const int head_size = shape_.GetHeadSize(layer);
+  scratch.Reset(KvBlock::GetByteCount(head_size));
+  const KvBlock block(scratch.data(), head_size);
+  const bool is_intact =
+      layers_[layer].encoded_context.DecodeBlock(kv_head, block_index, head_size, block);
+  runtime_.integrity.RecordCheck(is_intact, "cached rows");
+  if (!is_intact) block.Clear();
+  return block;
+}
+
+void KvCache::AllocateContextBlocks(int layer) {
+  BlockArena& arena = GetContextArena();
+  arena.ReserveBytes(CountContextBytes(layer));
+  layers_[layer].partial_context.resize(shape_.GetKvHeadCount(layer));
+  for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
+    if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
+    const HeadMask mask(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_);
+    std::vector<KvBlock>& blocks = layers_[layer].partial_context[kv_head];
+    blocks.resize(mask.GetBlockCount());
+    for (KvBlock& block : blocks) block = arena.AllocateBlock(shape_.GetHeadSize(layer));
+    if (const auto index = mask.FindPartialBlock()) blocks[*index].Clear();
+  }
+}
+
+Status KvCache::DecodeRows(int layer, std::span<const EncodedRows> all_rows) {
+  const LayerBlocks& layer_blocks = layers_[layer];
+  const int count = std::ssize(all_rows);
+  std::atomic<int> corrupt_position = -1;
+  runtime_.pool.ParallelFor(DivideRoundingUp(count, kDecodeBatchSize), [&](int batch) {
+    const int first = batch * kDecodeBatchSize;
+    for (const EncodedRows& rows :
+         all_rows.subspan(first, std::min(kDecodeBatchSize, count - first))) {
+      if (!holds_head_[shape_.GetHeadIndex(layer, rows.kv_head)]) continue;
+      const KvBlock& block = rows.block_index < 0
+                                 ? layer_blocks.heads[rows.kv_head].back()
+                                 : layer_blocks.partial_context[rows.kv_head][rows.block_index];
+      if (!rows.DecodeInto(block, shape_.GetHeadSize(layer))) corrupt_position = rows.position;
+    }
+  });
+  if (corrupt_position < 0) return {};
+  return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is corrupt at position {}",
+                   layer, corrupt_position.load());
+}
+
+void KvCache::AppendContextBlocks(int layer) {
+  LayerBlocks& layer_blocks = layers_[layer];
+  for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
+    std::ranges::copy(layer_blocks.partial_context[kv_head],
+                      std::back_inserter(layer_blocks.heads[kv_head]));
+  }
+  layer_blocks.partial_context.clear();
+  layer_blocks.is_context_decoded = layer_blocks.has_context_blocks = true;
+}
+
+void KvCache::DiscardContextBlocks() {
+  releasable_arena_.DiscardBlocks();
+  for (LayerBlocks& layer_blocks : layers_) {
+    layer_blocks.partial_context.clear();
+    if (!std::exchange(layer_blocks.has_context_blocks, false)) continue;
+    const size_t own_block_count =
+        (layer_blocks.allocated_end - GetBlockBegin(begin_)) / kBlockTokenCount;
+    for (std::vector<KvBlock>& blocks : layer_blocks.heads)
+      blocks.resize(std::min(blocks.size(), own_block_count));
+  }
 }
 
 Status KvCache::DecodeContext(int layer) {
   LayerBlocks& layer_blocks = layers_[layer];
   if (layer_blocks.is_context_decoded) return {};
-  std::vector<std::vector<KvBlock>>& destinations = layer_blocks.partial_context;
-  if (destinations.empty()) ReserveContext(layer);
-  destinations.resize(shape_.GetKvHeadCount(layer));
-  std::vector<HeadMask> masks;
-  for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
-    const HeadMask& mask =
-        masks.emplace_back(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_);
-    if (holds_head_[shape_.GetHeadIndex(layer, kv_head)] && destinations[kv_head].empty()) {
-      destinations[kv_head] = AllocateContextBlocks(layer, mask);
-    }
+  EncodedContext& encoded = layer_blocks.encoded_context;
+  const std::vector<EncodedRows> new_rows =
+      encoded.AddBlocks(shape_, plan_, begin_, layer, chunks_.TakeArrivedBlocks(layer));
+  std::span<const EncodedRows> missing_rows = new_rows;
+  if (layer_blocks.partial_context.empty()) {
+    if (storage_ == ContextStorage::kEncoded) DiscardContextBlocks();
+    AllocateContextBlocks(layer);
+    missing_rows = encoded.GetRows();
   }
-
-  const std::vector<EncodedBlock> encoded_blocks = chunks_.TakeArrivedBlocks(layer);
-  std::atomic<int> corrupt_position = -1;
-  runtime_.pool.ParallelFor(std::ssize(encoded_blocks), [&](int index) {
-    const EncodedBlock& encoded = encoded_blocks[index];
-    const char* input = encoded.chunk->data() + encoded.offset;
-    for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
-      const int head_index = shape_.GetHeadIndex(layer, kv_head);
-      const BlockEncoding encoding =
-          layout_.SelectBlockEncoding(encoded.kind, head_index, encoded.range);
-      const auto location = masks[kv_head].LocateBlock(encoding, encoded.range.begin);
-      const int byte_count = ComputeEncodedBlockSize(encoding, shape_.GetHeadSize(layer));
-      if (location && holds_head_[head_index]) {
-        const KvBlock& block = location->block_index < 0
-                                   ? layer_blocks.heads[kv_head].back()
-                                   : destinations[kv_head][location->block_index];
-        const bool is_decoded =
-            DecodeBlock(input, encoding, shape_.GetHeadSize(layer), block, location->first_row);
-        if (!is_decoded || SumWords(input, byte_count) != 0) corrupt_position = encoded.range.begin;
-      }
-      input += byte_count;
-    }
-  });
-  if (corrupt_position >= 0) {
-    return MakeError(ErrorCode::kDataCorrupt, "the chunk of layer {} is corrupt at position {}",
-                     layer, corrupt_position.load());
-  }
-  if (!HasContext(layer)) return {};
-  for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
-    std::ranges::copy(destinations[kv_head], std::back_inserter(layer_blocks.heads[kv_head]));
-  }
-  destinations.clear();
-  layer_blocks.is_context_decoded = true;
+  SEQSPLIT_RETURN_IF_ERROR(DecodeRows(layer, missing_rows));
+  if (storage_ == ContextStorage::kDecoded) encoded = {};
+  if (HasContext(layer)) AppendContextBlocks(layer);
   return {};
+}
+
+void KvCache::DecodeNextEncodedLayer() {
+  if (storage_ != ContextStorage::kEncodedAndDecoded) return;
+  const auto found = std::ranges::find_if(layers_, &LayerBlocks::IsOnlyEncoded);
+  if (found == layers_.end()) return;
+  const int layer = static_cast<int>(found - layers_.begin());
+  AllocateContextBlocks(layer);
+  // DecodeContext has verified these chunks, so a failure is a memory error of this node.
+  const bool is_intact = DecodeRows(layer, found->encoded_context.GetRows()).has_value();
+  runtime_.integrity.RecordCheck(is_intact, "cached rows");
+  if (is_intact) AppendContextBlocks(layer);
 }
 
 SharedBytes KvCache::EncodeChunk(const ContextSpan& span, int layer) const {

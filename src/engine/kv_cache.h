@@ -7,7 +7,9 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "engine/block_arena.h"
 #include "engine/context_chunks.h"
+#include "engine/encoded_context.h"
 #include "engine/runtime.h"
 #include "kernels/kv_block.h"
 #include "plan/context.h"
@@ -15,6 +17,14 @@
 #include "plan/sequence_layout.h"
 
 namespace seqsplit {
+
+// The forms in which a KvCache holds its context. Attention gives the same bits with each. See
+// journal/attending-from-encoded-spans.md.
+enum class ContextStorage : uint8_t {
+  kDecoded,  // Each chunk is freed once it is decoded.
+  kEncoded,  // The chunks are kept, and only the latest layer of DecodeContext stays decoded.
+  kEncodedAndDecoded,
+};
 
 // The keys and values that positions from `begin` on attend to: their own rows, and the context
 // before `begin`, which is imported as chunks. Const methods may run on several threads at once.
@@ -31,12 +41,17 @@ class KvCache {
   const Plan& GetPlan() const { return plan_; }
   int GetBegin() const { return begin_; }
 
+  // The initial storage is kDecoded, which can be left only before the first DecodeContext and not
+  // be set again. kEncoded frees every decoded block of the context.
+  void SetContextStorage(ContextStorage storage);
+
   // Stores the chunk for DecodeContext. Fails as ContextChunks::AddChunk does.
   Status ImportChunk(const ContextSpan& span, int layer, const SharedBytes& bytes,
                      int usable_end = std::numeric_limits<int>::max()) {
     return chunks_.AddChunk(span, layer, bytes, usable_end);
   }
   bool HasContext(int layer) const { return chunks_.IsLayerComplete(layer); }
+  // True once DecodeContext has verified all of the layer's chunks, whatever it has kept.
   bool IsContextDecoded(int layer) const { return layers_[layer].is_context_decoded; }
 
   // Returns how many blocks DecodeContext adds for the head.
@@ -46,9 +61,13 @@ class KvCache {
   // with HasContext(layer). Fails with kDataCorrupt, after which the cache is unusable.
   Status DecodeContext(int layer);
 
-  // Optionally takes the page faults for every layer's context and own rows up to `end` in advance,
-  // each on one thread. Otherwise all threads that write to a new huge page clear one each. Returns
-  // false if it yielded before the end.
+  // With kEncoded, frees the layer that DecodeContext has left decoded.
+  void ReleaseTransientContext();
+  // With kEncodedAndDecoded, decodes the first layer that is only encoded, if there is one.
+  void DecodeNextEncodedLayer();
+
+  // Optionally takes the page faults for every layer's own rows up to `end` in advance, and with
+  // kDecoded those for its context. Returns false if it yielded before the end.
   bool ReserveLayers(int end);
 
   // Allocates the layer's own rows up to `end`. The caller writes each new row before attention.
@@ -58,12 +77,17 @@ class KvCache {
   void DiscardLayers();
 
   // Returns the block with `position`, followed by the earlier blocks that it attends to, newest
-  // first. Until the context is decoded, these are only the own blocks. ExtendRows and
-  // DecodeContext invalidate the span.
+  // first. Unless the context is held decoded, these are only the own blocks. Every non-const
+  // method invalidates the span.
   std::span<const KvBlock> GetBlocks(int layer, int kv_head, int position) const;
 
   // Returns GetBlocks without an own block that still lacks the previous slice's rows.
   std::span<const KvBlock> GetCompleteBlocks(int layer, int kv_head, int position) const;
+
+  // Returns how many blocks follow those of GetBlocks, but are held only in their encoding.
+  int CountEncodedBlocks(int layer, int kv_head) const;
+  // Decodes one of those, newest first, into memory that the thread's next call overwrites.
+  KvBlock LoadEncodedBlock(int layer, int kv_head, int block_index) const;
 
   // Returns one layer of `span`, whose positions are in this cache's slice and have been written.
   SharedBytes EncodeChunk(const ContextSpan& span, int layer) const;
@@ -73,13 +97,20 @@ class KvCache {
     std::vector<std::vector<KvBlock>> heads;  // Newest first.
     // By KV head, the context blocks while only some of them are decoded. Otherwise empty.
     std::vector<std::vector<KvBlock>> partial_context;
+    EncodedContext encoded_context;
     int allocated_end = 0;
     bool is_context_decoded = false;
+    bool has_context_blocks = false;  // In `heads`.
+
+    bool IsOnlyEncoded() const { return is_context_decoded && !has_context_blocks; }
   };
 
-  KvBlock AllocateBlock(int layer);
-  void ReserveContext(int layer);
-  std::vector<KvBlock> AllocateContextBlocks(int layer, const HeadMask& mask);
+  BlockArena& GetContextArena();
+  size_t CountContextBytes(int layer) const;
+  void AllocateContextBlocks(int layer);
+  Status DecodeRows(int layer, std::span<const EncodedRows> all_rows);
+  void AppendContextBlocks(int layer);
+  void DiscardContextBlocks();
 
   Runtime& runtime_;
   const ModelShape& shape_;
@@ -89,9 +120,9 @@ class KvCache {
   std::vector<bool> holds_head_;
   ContextChunks chunks_;
   std::vector<LayerBlocks> layers_;
-  std::vector<ObjectPool<Slab>::Lease> slabs_;
-  size_t allocated_byte_count_ = 0;  // Of the concatenated slabs.
-  int populated_slab_count_ = 0;
+  ContextStorage storage_ = ContextStorage::kDecoded;
+  BlockArena arena_{runtime_};
+  BlockArena releasable_arena_{runtime_};  // For the context, unless the storage is kDecoded.
 };
 
 }  // namespace seqsplit

@@ -59,6 +59,7 @@ SequenceTask::SequenceTask(Runtime& runtime, StartTask command, std::vector<Toke
       delegation_(command_.task_id, runtime.shape, cache_, emit_event),
       lookup_(std::span(tokens_).first(command_.generates ? tokens_.size() : 0)) {
   if (!command_.generates) return;
+  cache_.SetContextStorage(ContextStorage::kEncoded);
   if (command_.header->sampling().has_grammar()) {
     pending_matcher_ =
         BuildMatcherInBackground(runtime.model.tokenizer, command_.header, command_.known_tokens);
@@ -69,6 +70,11 @@ SequenceTask::SequenceTask(Runtime& runtime, StartTask command, std::vector<Toke
 
 ExecutorClock::time_point SequenceTask::GetWakeTime() const {
   return pending_matcher_.valid() ? matcher_poll_time_ : delegation_.GetDeadline();
+}
+
+void SequenceTask::SetDecodedContextKept(bool is_kept) {
+  if (!command_.generates) return;
+  cache_.SetContextStorage(is_kept ? ContextStorage::kEncodedAndDecoded : ContextStorage::kEncoded);
 }
 
 Status SequenceTask::AcceptHeadMessage(const SharedBytes& bytes) {
@@ -103,8 +109,7 @@ Resumable SequenceTask::RunPrefill() {
                            .remote_attention = &delegation_};
   PassOptions options = {.keeps_layers = command_.generates};
   if (command_.generates) {
-    while (command_.allocates_cache_in_advance && !cache_.ReserveLayers(range.end))
-      co_yield Progress::kRunnable;
+    while (!cache_.ReserveLayers(range.end)) co_yield Progress::kRunnable;
     sequence.first_logit_position = command_.header->prompt_tokens_size() - 1;
     options.on_logits = [this](int, int position, std::span<const float> logits) {
       AcceptLogits(position, logits);
@@ -140,6 +145,7 @@ Resumable SequenceTask::RunPrefill() {
   }
   for (wire::Token& token : new_tokens_) EmitToken(std::move(token));
   pass.reset();
+  cache_.ReleaseTransientContext();
   // No task waits for a generating task's rows, so they do not delay its first token.
   // It does not yield here, because a preempting prefill would then stall the stream.
   for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) EmitOutputs(layer);
@@ -151,6 +157,7 @@ std::vector<ProposedToken> SequenceTask::ProposeTokens(int max_count) const {
 }
 
 PassSequence SequenceTask::StartDecodeStep(std::span<const ProposedToken> proposal) {
+  cache_.DecodeNextEncodedLayer();
   new_tokens_.clear();
   step_tokens_ = {tokens_.back()};
   for (const ProposedToken& proposed : proposal) step_tokens_.push_back(proposed.token_id);

@@ -33,6 +33,7 @@ class SequenceTask : public ExecutorTask {
   ExecutorClock::time_point GetWakeTime() const override;
 
   void Delegate(const DelegateHeads& command) { delegation_.Configure(*command_.header, command); }
+  void SetDecodedContextKept(bool is_kept);  // As KeepDecodedContext.
 
   TaskId GetId() const { return command_.task_id; }
   bool HasMoreTokens() const { return generator_ && !generator_->IsFinished(); }

@@ -38,9 +38,6 @@ struct StartTask {
   // milliseconds.
   int64_t priority = 0;
   bool is_urgent = false;  // Lowers the share of decode until its prefill ends; see decode_share.h.
-  // If false, a generating task allocates each layer's cache only as it frees that layer's chunks.
-  // Its page faults then take longer.
-  bool allocates_cache_in_advance = true;
 };
 
 // Provides one layer of a span. Chunks arrive in any order. Blocks that the task does not require
@@ -52,6 +49,14 @@ struct ImportChunk {
   SharedBytes bytes;
   // Blocks from this position on come from other tokens, and are ignored too.
   int usable_end = std::numeric_limits<int>::max();
+};
+
+// A generating task keeps the chunks of its inputs, and initially decodes them again in each step.
+// While `is_kept`, it also keeps their decoded form, which is faster and grows by one layer in each
+// step. Otherwise it frees that at once. No output bit changes.
+struct KeepDecodedContext {
+  TaskId task_id = 0;
+  bool is_kept = false;
 };
 
 // Ends the task and frees its memory. Events that were already queued can still arrive.
@@ -97,8 +102,9 @@ struct ImportHeadMessage {
   SharedBytes bytes;
 };
 
-using ExecutorCommand = std::variant<StartTask, ImportChunk, StopTask, SetPausedTasks,
-                                     StartHeadServer, DelegateHeads, ImportHeadMessage>;
+using ExecutorCommand =
+    std::variant<StartTask, ImportChunk, KeepDecodedContext, StopTask, SetPausedTasks,
+                 StartHeadServer, DelegateHeads, ImportHeadMessage>;
 
 // One layer of an output span. Each span's layers are emitted in ascending order.
 struct ChunkProduced {

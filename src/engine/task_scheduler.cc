@@ -91,6 +91,13 @@ void TaskScheduler::HandleCommand(ExecutorCommand command) {
                             return Status();
                           });
                         },
+                        [&](KeepDecodedContext& keep) {
+                          UpdateTask(keep.task_id, [&](ExecutorTask& task) {
+                            if (auto* sequence = dynamic_cast<SequenceTask*>(&task))
+                              sequence->SetDecodedContextKept(keep.is_kept);
+                            return Status();
+                          });
+                        },
                         [&](SetPausedTasks& paused) {
                           PauseBackgroundDecode();
                           decode_batch_.SetPausedTaskIds(paused.task_ids);

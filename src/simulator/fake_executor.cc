@@ -25,27 +25,27 @@ FakeExecutor::FakeExecutor(Environment& environment, Process& process, int node_
       planner_(GetFakeModel(model_hash)) {}
 
 void FakeExecutor::Submit(ExecutorCommand command) {
-  std::visit(Overloaded{[&](StartTask& start) { AddTask(std::move(start)); },
-                        [&](ImportChunk& chunk) { Import(chunk); },
-                        [&](StartHeadServer& start) {
-                          head_servers_.try_emplace(start.task_id, DecodePlan(start.header->plan()),
-                                                    start.begin);
-                          ReportIfReady(start.task_id);
-                        },
-                        [&](DelegateHeads& delegation) {
-                          const auto task = tasks_.find(delegation.task_id);
-                          if (task == tasks_.end()) return;
-                          task->second.SetDelegation(delegation.heads.empty()
-                                                         ? std::nullopt
-                                                         : std::optional(delegation.begin));
-                        },
-                        [&](ImportHeadMessage& message) { AnswerHeadQuery(message); },
-                        [&](SetPausedTasks& paused) { paused_task_ids_ = paused.task_ids; },
-                        [&](StopTask& stop) {
-                          tasks_.erase(stop.task_id);
-                          head_servers_.erase(stop.task_id);
-                        }},
-             command);
+  std::visit(
+      Overloaded{
+          [&](StartTask& start) { AddTask(std::move(start)); },
+          [&](ImportChunk& chunk) { Import(chunk); },
+          [&](StartHeadServer& start) {
+            head_servers_.try_emplace(start.task_id, DecodePlan(start.header->plan()), start.begin);
+            ReportIfReady(start.task_id);
+          },
+          [&](DelegateHeads& delegation) {
+            const auto task = tasks_.find(delegation.task_id);
+            if (task == tasks_.end()) return;
+            task->second.SetDelegation(delegation.heads.empty() ? std::nullopt
+                                                                : std::optional(delegation.begin));
+          },
+          [&](ImportHeadMessage& message) { AnswerHeadQuery(message); }, [](KeepDecodedContext&) {},
+          [&](SetPausedTasks& paused) { paused_task_ids_ = paused.task_ids; },
+          [&](StopTask& stop) {
+            tasks_.erase(stop.task_id);
+            head_servers_.erase(stop.task_id);
+          }},
+      command);
   StartSteps();
 }
 

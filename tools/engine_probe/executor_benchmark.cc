@@ -137,18 +137,26 @@ class Benchmark {
       fmt::print("follow-up of {} tokens: {:.1f} ms\n", tail.GetLength(),
                  MeasureMilliseconds(start));
     }
-    std::vector<double> step_times_ms(step_count);
-    for (double& time_ms : step_times_ms)
-      time_ms = WaitForEvent<DecodeStepCompleted>().compute_us / 1e3;
-    std::ranges::sort(step_times_ms);
-    fmt::print("decode step of {} sessions: {:.1f} ms median, {:.1f} ms minimum\n", session_count,
-               step_times_ms[step_count / 2], step_times_ms.front());
+    TimeSteps(session_count, step_count, "encoded");
+    for (TaskId task_id = first_task_id; task_id <= last_task_id_; ++task_id)
+      executor_.Submit(KeepDecodedContext{task_id, true});
+    for (int step = 0; step <= layer_count_; ++step) WaitForEvent<DecodeStepCompleted>();
+    TimeSteps(session_count, step_count, "decoded");
     if (plan_.slices.size() > 1) TimeFirstSlice("beside them");
     StopTasks(first_task_id);
     if (plan_.slices.size() > 1) TimeFirstSlice("alone");
   }
 
  private:
+  void TimeSteps(int session_count, int step_count, std::string_view context_form) {
+    std::vector<double> step_times_ms(step_count);
+    for (double& time_ms : step_times_ms)
+      time_ms = WaitForEvent<DecodeStepCompleted>().compute_us / 1e3;
+    std::ranges::sort(step_times_ms);
+    fmt::print("decode step of {} sessions with {} contexts: {:.1f} ms median, {:.1f} ms minimum\n",
+               session_count, context_form, step_times_ms[step_count / 2], step_times_ms.front());
+  }
+
   // Also lets the executor finish its decode step, which holds the tasks' memory.
   void StopTasks(TaskId first_task_id) {
     for (TaskId task_id = first_task_id; task_id <= last_task_id_; ++task_id) {

@@ -88,7 +88,7 @@ class JobSupervisor {
   void RequestPlacement();
   void HandlePlanReply(const wire::PlanReply& reply);
   void FinishSearch(const HoldingsSearch& search);
-  Result<Placement> SelectStageOrWait(const PlacementRequest& request, Result<Placement> placement);
+  Result<Placement> SelectStageOrWait(const PlacementRequest& request, const Error& error);
   wire::JobAssignment BuildRecoveryAssignment(const Placement& placement);
   void RetryReplacement();
   void CancelReplacement();

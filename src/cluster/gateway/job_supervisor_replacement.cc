@@ -187,8 +187,7 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
     view.nodes.at(*owner).memory_budget_bytes = 0;
   Result<Placement> placement =
       SelectPlacement(context_.planner, std::move(view), request, holder, response_id);
-  if (!job_ && (!placement || placement->can_stall))
-    placement = SelectStageOrWait(request, std::move(placement));
+  if (!job_ && !placement) placement = SelectStageOrWait(request, placement.error());
   if (!placement) return RetryReplacement();
   replacement.is_rebuild = !placement->last_task_generates || !IsTakeover(request.plan, *placement);
   // The prediction omits the candidate's wait behind other recoveries. Another rebuild would wait
@@ -212,25 +211,22 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
 }
 
 // A response that the idle nodes could place waits for memory, and keeps new requests out. Any
-// other is rebuilt in stages. `placement` is an error, or can stall.
+// other is rebuilt in stages. `error` is why it has no placement now.
 Result<Placement> JobSupervisor::SelectStageOrWait(const PlacementRequest& request,
-                                                   Result<Placement> placement) {
+                                                   const Error& error) {
   const Planner& planner = context_.planner;
   ClusterView idle_view = context_.view;
   RemoveReservations(idle_view);
   const Result<Placement> idle_placement = planner.PlaceResponse(idle_view, request);
   awaits_memory_ = idle_placement.has_value();
-  const bool needs_stage =
-      idle_placement ? idle_placement->can_stall : idle_placement.error().code == ErrorCode::kBusy;
-  if (needs_stage) {
+  if (!idle_placement && idle_placement.error().code == ErrorCode::kBusy) {
     if (Result<Placement> stage = planner.PlaceRebuildStage(context_.view, request)) return stage;
     awaits_memory_ |= planner.PlaceRebuildStage(idle_view, request).has_value();
   }
-  if (placement) return placement;
-  placement_obstacle_ = placement.error().message;
+  placement_obstacle_ = error.message;
   // That wait ends with the other answers.
   if (awaits_memory_) recovery_progress_time_ = context_.GetTime();
-  return placement;
+  return std::unexpected(error);
 }
 
 // Recoveries run ahead of all other work, the shortest first. A rebuild that takes longer than the

@@ -24,6 +24,8 @@ constexpr double kExpertReadTokenCount = 12;
 
 // The scales, bias and checksum of a row of one head in the engine's cache; see KvBlockHeader.
 constexpr double kCacheRowHeaderBytes = 24;
+// The size of EncodedRows, of which a generating task has one for each head and input block.
+constexpr double kIndexEntryBytes = 40;
 
 double CountProjectionWeights(const ModelShape& shape, int layer) {
   return static_cast<double>(shape.GetQkvSize(layer)) * shape.hidden_size;
@@ -107,7 +109,9 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
       halo_token_count_(compression.halo_token_count),
       allows_partial_blocks_(seqsplit::AllowsPartialBlocks(compression)),
       window_row_count_(CountWindowHaloTokens(shape) + kBlockTokenCount),
-      logit_operations_(2 * kWeightReadTokenCount * CountReadWeights(shape, shape.layer_count, 1)) {
+      logit_operations_(2 * kWeightReadTokenCount * CountReadWeights(shape, shape.layer_count, 1)),
+      index_bytes_per_token_(kIndexEntryBytes * shape.layer_count * shape.kv_head_count /
+                             kBlockTokenCount) {
   // Per-layer inputs need the embeddings beside the hidden states.
   const int state_size = (shape.per_layer_input_size > 0 ? 2 : 1) * shape.hidden_size;
   // An attention state has a code and a float for each query value, and four floats for each query.
@@ -257,19 +261,27 @@ double CostModel::EstimateInputBytes(const TaskExtent& task) const {
 }
 
 double CostModel::EstimateCacheBytes(const TaskExtent& task, int answer_token_count) const {
-  return SumInputCost(task, open_.total.cache_bytes) +
+  return EstimateInputBytes(task) + EstimateOwnCacheBytes(task, answer_token_count);
+}
+
+double CostModel::EstimateOwnCacheBytes(const TaskExtent& task, int answer_token_count) const {
+  return index_bytes_per_token_ * task.range.begin +
          open_.total.cache_bytes.per_slice_position * (task.range.GetLength() + answer_token_count);
+}
+
+double CostModel::EstimateDecodedContextBytes(const TaskExtent& task) const {
+  return SumInputCost(task, open_.total.cache_bytes);
 }
 
 double CostModel::EstimatePrefillBytes(const TaskExtent& task, bool generates) const {
   const double token_count = task.range.GetLength();
-  // A generating task frees its activations before it encodes its rows.
-  if (generates)
-    return token_count * std::max(activation_bytes_per_token_ - GetRowBytesPerToken(), 0.0);
-  // Any other task keeps only its current layer in the cache.
   const PositionCost& cache_bytes = GetProfile(task).transient_cache_bytes;
-  return token_count * (activation_bytes_per_token_ + cache_bytes.per_slice_position) +
-         SumInputCost(task, cache_bytes);
+  // A generating task frees its activations and its one layer of decoded inputs before it encodes
+  // its rows. Any other task keeps only the current layer of its own rows too.
+  const double byte_count =
+      token_count * activation_bytes_per_token_ + SumInputCost(task, cache_bytes);
+  return generates ? std::max(byte_count - token_count * GetRowBytesPerToken(), 0.0)
+                   : byte_count + token_count * cache_bytes.per_slice_position;
 }
 
 double CostModel::EstimateMemoryBytes(const TaskExtent& task, int answer_token_count,

@@ -63,16 +63,20 @@ class CostModel {
   // Returns the size of ListRequiredContext for `task`.
   double EstimateInputBytes(const TaskExtent& task) const;
 
-  // Returns the size of a generating task's cache when it has `answer_token_count` more tokens.
+  // Returns what a generating task cannot release when it has `answer_token_count` more tokens: its
+  // encoded inputs, and EstimateOwnCacheBytes.
   double EstimateCacheBytes(const TaskExtent& task, int answer_token_count) const;
+  // Returns the part of that which no other task shares: its own rows, and the index of its inputs.
+  double EstimateOwnCacheBytes(const TaskExtent& task, int answer_token_count) const;
+  // Returns what KeepDecodedContext adds.
+  double EstimateDecodedContextBytes(const TaskExtent& task) const;
 
   // Returns what the engine needs only during the prefill of a task, beyond its spans and the cache
   // of a generating task.
   double EstimatePrefillBytes(const TaskExtent& task, bool generates) const;
 
   // Returns the least memory in which a task runs. `answer_token_count` is 0 unless the task
-  // generates; it then need not keep its inputs beside its cache. `exports_rows` is true if a later
-  // task of its slice follows.
+  // generates. `exports_rows` is true if a later task of its slice follows.
   double EstimateMemoryBytes(const TaskExtent& task, int answer_token_count,
                              bool exports_rows) const;
 
@@ -152,6 +156,7 @@ class CostModel {
   bool allows_partial_blocks_;
   int window_row_count_;  // Of the whole blocks that a query with a window reads.
   double logit_operations_;
+  double index_bytes_per_token_;
   double activation_bytes_per_token_;
 };
 

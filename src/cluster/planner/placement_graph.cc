@@ -49,7 +49,6 @@ PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
   }
   link_loads_.resize((round + 1) * nodes.size());
   shared_link_seconds_.resize(round + 1, std::vector<double>(GetSharedLinks().GetLinks().size()));
-  owner_keeps_inputs_ = CanOwnerKeepInputs();
   RouteSpans();
 
   std::vector<double> free_seconds(nodes.size());
@@ -128,9 +127,6 @@ void PlacementGraph::RouteNextCopy(Span& span) {
   std::pair best_rank{true, std::numeric_limits<double>::infinity()};
   for (int index = 0; index < std::ssize(span.copies); ++index) {
     const Copy& source = span.copies[index];
-    const bool is_owner_input =
-        source.node_index == layout_.back().node_index && source.source_copy >= 0;
-    if (is_owner_input && !owner_keeps_inputs_) continue;
     const NodeCapacity& node = nodes_[source.node_index];
     const double send_seconds =
         (GetLinkLoad(copy, source.node_index).sent_bytes + span.byte_count) /
@@ -233,7 +229,6 @@ Placement PlacementGraph::BuildPlacement() const {
     const double compute_seconds =
         (cost_model_->CountOperations(task.extent) + CountTransferOperations(task_index)) /
         node.operations_per_second;
-    const bool generates = task_index + 1 == layout_.size();
     PlacedTask& placed = placement.tasks.emplace_back(PlacedTask{
         .node = *node.id,
         .range = task.extent.range,
@@ -250,15 +245,7 @@ Placement PlacementGraph::BuildPlacement() const {
       const Copy& copy = *FindCopy(span.copies, task.node_index);
       const Copy& source = copy.source_copy < 0 ? copy : span.copies[copy.source_copy];
       placed.inputs.push_back({span.span, *nodes_[source.node_index].id, span.usable_end});
-      if (const std::optional<int> holder = generates ? FindStandbySource(span) : std::nullopt)
-        placed.inputs.back().standby_source = *nodes_[*holder].id;
     }
-  }
-  // A recovery that lacks the memory releases even the only copy of an input once it is decoded.
-  const LayoutTask& last_task = layout_.back();
-  if (SumTaskBytes(layout_.back().node_index) > nodes_[last_task.node_index].free_memory_bytes) {
-    placement.tasks.back().memory_bytes = static_cast<int64_t>(cost_model_->EstimateMemoryBytes(
-        last_task.extent, answer_token_count_, /*exports_rows=*/false));
   }
   return placement;
 }

@@ -41,15 +41,11 @@ class PlacementGraph {
   // which the first token is delivered.
   const Layout& GetLayout() const { return layout_; }
 
-  // Returns true if the owner has the memory for the inputs that it must keep, and another node has
-  // it for a standby. No standby is required where no other node could hold one even if idle.
+  // Returns true if HasMemoryForTasks, and another node than the owner has the memory for a
+  // standby. No standby is required where no other node could hold one even if idle.
   bool HasMemoryForSession() const;
-  // Returns true if every node has the memory for its tasks, given that the owner keeps no input.
+  // Returns true if every node has the memory for its tasks.
   bool HasMemoryForTasks() const;
-
-  // Returns false if the owner is the source of an input for an earlier task, and lacks the memory
-  // to keep that span beside its own cache. That task would wait until its job stalls.
-  bool CanOwnerServeInputs() const;
 
   // Returns false if a task needs a span from a node with which it cannot connect.
   bool AreRoutesConnected() const { return are_routes_connected_; }
@@ -103,8 +99,6 @@ class PlacementGraph {
   double EstimateTaskBytes(size_t task_index) const;
   double SumTaskBytes(int node_index) const;
   double EstimateReservedCacheBytes() const;
-  bool CanOwnerKeepInputs() const;
-  std::optional<int> FindStandbySource(const Span& span) const;
   double CountMissingSessionBytes(int node_index) const;
   double EstimateStandbyBytes(int node_index) const;
   bool CanHoldStandby(int node_index, bool ignores_reservations) const;
@@ -120,7 +114,6 @@ class PlacementGraph {
   std::span<const NodeCapacity> nodes_;
   Layout layout_;
   int answer_token_count_;
-  bool owner_keeps_inputs_ = true;
   bool are_routes_connected_ = true;
   double estimated_seconds_;  // The time for which the tasks run, before the simulation.
   std::vector<Span> spans_;

@@ -13,10 +13,9 @@ double PlacementGraph::EstimateTaskBytes(size_t task_index) const {
                                                        generates ? answer_token_count_ : 0,
                                                        ExportsRows(layout_, task_index));
   if (!generates) return byte_count;
-  for (const int span_index : task_inputs_.back()) {
-    if (!FindStandbySource(spans_[span_index])) byte_count += spans_[span_index].byte_count;
-  }
-  return byte_count;
+  // A cached input can extend past the positions that the task requires.
+  for (const int span_index : task_inputs_.back()) byte_count += spans_[span_index].byte_count;
+  return byte_count - cost_model_->EstimateInputBytes(layout_.back().extent);
 }
 
 double PlacementGraph::SumTaskBytes(int node_index) const {
@@ -30,30 +29,6 @@ double PlacementGraph::SumTaskBytes(int node_index) const {
 double PlacementGraph::EstimateReservedCacheBytes() const {
   return cost_model_->EstimateCacheBytes(layout_.back().extent,
                                          std::min(answer_token_count_, kReservedAnswerTokenCount));
-}
-
-// It reclaims no memory for that.
-bool PlacementGraph::CanOwnerKeepInputs() const {
-  const NodeCapacity& owner = nodes_[layout_.back().node_index];
-  return SumTaskBytes(layout_.back().node_index) <=
-         owner.memory_budget_bytes - static_cast<double>(owner.view->memory_reserved_bytes);
-}
-
-// Returns the node with the fastest uplink that has an input which the owner does not keep. Returns
-// nothing if the owner keeps it, as it must where it is a source or has the only copy.
-std::optional<int> PlacementGraph::FindStandbySource(const Span& span) const {
-  const int owner_index = layout_.back().node_index;
-  if (owner_keeps_inputs_ || FindCopy(span.copies, owner_index)->consumer_count > 0)
-    return std::nullopt;
-  std::optional<int> source;
-  for (const Copy& copy : span.copies) {
-    if (copy.node_index == owner_index) continue;
-    if (!source ||
-        nodes_[copy.node_index].send_bytes_per_second > nodes_[*source].send_bytes_per_second) {
-      source = copy.node_index;
-    }
-  }
-  return source;
 }
 
 double PlacementGraph::CountMissingSessionBytes(int node_index) const {
@@ -113,28 +88,15 @@ bool PlacementGraph::HasMemoryForTasks() const {
   std::vector<double> byte_counts(nodes_.size());
   for (size_t task_index = 0; task_index < layout_.size(); ++task_index) {
     const LayoutTask& task = layout_[task_index];
-    byte_counts[task.node_index] += cost_model_->EstimateMemoryBytes(
-        task.extent, task_index + 1 == layout_.size() ? answer_token_count_ : 0,
-        ExportsRows(layout_, task_index));
+    byte_counts[task.node_index] += EstimateTaskBytes(task_index);
     if (byte_counts[task.node_index] > nodes_[task.node_index].free_memory_bytes) return false;
   }
   return true;
 }
 
-bool PlacementGraph::CanOwnerServeInputs() const {
-  const int owner_index = layout_.back().node_index;
-  const bool is_source = std::ranges::any_of(task_inputs_.back(), [&](int span_index) {
-    return FindCopy(spans_[span_index].copies, owner_index)->consumer_count > 0;
-  });
-  return !is_source || SumTaskBytes(owner_index) <= nodes_[owner_index].free_memory_bytes;
-}
-
 bool PlacementGraph::HasMemoryForSession() const {
-  return HasMemoryForTasks() &&
-         SumTaskBytes(layout_.back().node_index) <=
-             nodes_[layout_.back().node_index].free_memory_bytes &&
-         (SelectStandby(/*ignores_reservations=*/false) ||
-          !SelectStandby(/*ignores_reservations=*/true));
+  return HasMemoryForTasks() && (SelectStandby(/*ignores_reservations=*/false) ||
+                                 !SelectStandby(/*ignores_reservations=*/true));
 }
 
 }  // namespace seqsplit

@@ -86,8 +86,7 @@ TEST_F(PlannerMemoryTest, RebuildsEveryAdmittedResponseOnTwoNodes) {
                                limit - 1, limit};
       SetNodeCount(2);
       for (int stage_count = 0;; ++stage_count) {
-        const Result<Placement> placement = planner_.PlaceResponse(view_, request);
-        if (placement && !placement->can_stall) break;
+        if (planner_.PlaceResponse(view_, request)) break;
         ASSERT_LT(stage_count, 30);
         const Result<Placement> stage = planner_.PlaceRebuildStage(view_, request);
         ASSERT_TRUE(stage) << stage.error().message;

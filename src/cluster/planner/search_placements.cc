@@ -77,9 +77,7 @@ class PlacementSearch {
       for (const double factor : {1.3, 2.0}) TryRounds(round_size, factor);
     }
     if (!best_graph_) return std::nullopt;
-    Placement placement = best_graph_->BuildPlacement();
-    placement.can_stall = best_score_.first;
-    return placement;
+    return best_graph_->BuildPlacement();
   }
 
  private:
@@ -131,12 +129,9 @@ class PlacementSearch {
       layout.insert(layout.end(), round.begin(), round.end());
       PlacementGraph graph(request_.plan, cost_model_, nodes_, held_spans_, std::move(layout),
                            answer_token_count_);
-      // A placement that can stall is the last resort, once no owner is required.
-      const bool can_stall = !graph.CanOwnerServeInputs();
-      if (can_stall && required_owner_) continue;
-      const std::pair score(
-          can_stall, ScoreLayout(graph.GetLayout(), nodes_, 0) + graph.ComputeLinkPenaltySeconds() +
-                         (graph.AreRoutesConnected() ? 0 : kDisconnectedRoutePenaltySeconds));
+      const double score = ScoreLayout(graph.GetLayout(), nodes_, 0) +
+                           graph.ComputeLinkPenaltySeconds() +
+                           (graph.AreRoutesConnected() ? 0 : kDisconnectedRoutePenaltySeconds);
       if (score < best_score_ && graph.HasMemoryForTasks()) {
         best_score_ = score;
         best_graph_ = std::move(graph);
@@ -152,7 +147,7 @@ class PlacementSearch {
   std::vector<TaskExtent> extents_;
   int answer_token_count_;
   std::optional<PlacementGraph> best_graph_;
-  std::pair<bool, double> best_score_{true, std::numeric_limits<double>::infinity()};
+  double best_score_ = std::numeric_limits<double>::infinity();
 };
 
 // Includes the summaries that `task` does not read, because its node keeps them for later tasks.

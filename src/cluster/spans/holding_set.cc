@@ -64,7 +64,6 @@ std::optional<NodeId> HoldingSet::FindLargestHolder(size_t rank) const {
 wire::TaskInput HoldingSet::EncodeInput(const TaskInput& input) const {
   wire::TaskInput encoded;
   encoded.set_source(input.source);
-  encoded.set_standby_source(input.standby_source);
   const auto held = entries_.find(input.span);
   if (held != entries_.end() && input.usable_end <= held->second.usable_end &&
       held->second.usable_end < input.span.range.end) {

@@ -22,6 +22,12 @@ int64_t MemoryLedger::CountBytes(MemoryRole first_role) const {
   return std::reduce(role_bytes_.begin() + std::to_underlying(first_role), role_bytes_.end());
 }
 
+int64_t MemoryLedger::CountUnneededBytes() const {
+  const int64_t required_bytes = std::max(
+      CountReservedBytes(), CountBytes(MemoryRole::kStream) + sessions_.GetMaxTakeoverBytes());
+  return std::max<int64_t>(budget_bytes_ - required_bytes, 0);
+}
+
 SessionMemory MemoryLedger::GetSessionMemory() const {
   SessionMemory memory = sessions_;
   memory.stream_bytes = CountBytes(MemoryRole::kStream);

@@ -68,19 +68,17 @@ SpanOrigin BuildSpanOrigin(const wire::SpanFileMetadata& file) {
 
 uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-std::shared_ptr<CachedSpan> SpanCache::CreateDetachedSpan(const wire::SpanIdentity& identity,
-                                                          const SpanOrigin& origin) const {
-  return std::make_shared<CachedSpan>(CachedSpan{
-      .name = ComputeSpanName(identity),
-      .identity = identity,
-      .complete_byte_count =
-          context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity))});
-}
-
 SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin& origin,
                            int usable_end) {
-  std::shared_ptr<CachedSpan>& span = spans_[ComputeSpanName(identity)];
-  if (!span) span = CreateDetachedSpan(identity, origin);
+  const std::string name = ComputeSpanName(identity);
+  std::shared_ptr<CachedSpan>& span = spans_[name];
+  if (!span) {
+    span = std::make_shared<CachedSpan>(CachedSpan{
+        .name = name,
+        .identity = identity,
+        .complete_byte_count =
+            context_.planner.CountSpanBytes(DecodePlan(origin.plan), DecodeSpan(identity))});
+  }
   span->origin = origin;
   span->response_ids.insert(origin.response_id);
   span->last_use_time = context_.GetTime();

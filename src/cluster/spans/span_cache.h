@@ -70,10 +70,6 @@ class SpanCache {
   // Gives the span `owner` if it is present and has none.
   void AdoptOwner(const std::string& name, const wire::SpanOwner& owner);
 
-  // Returns a span without chunks that is outside the cache, so that its chunks can be discarded.
-  std::shared_ptr<CachedSpan> CreateDetachedSpan(const wire::SpanIdentity& identity,
-                                                 const SpanOrigin& origin) const;
-
   void MarkAsWholeContext(const CachedSpan& span) {
     spans_.at(span.name)->is_in_whole_context = true;
   }

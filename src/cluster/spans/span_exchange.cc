@@ -43,14 +43,9 @@ void SpanExchange::HandleFileRead(const SpanFileRead& read) {
   if (read.transfer_id != 0) return HandlePartRead(read);
   if (const wire::SpanFileMetadata* file = files_.FindFile(read.name))
     cache_.AdoptOwner(read.name, BuildSpanOrigin(*file).BuildOwner());
-  for (const FetchHandle& fetch : reader_.HandleRead(read)) {
-    if (fetch->detached_span) {
-      fetch->detached_span->chunks = *read.chunks;
-      continue;
-    }
-    for (int layer = 0; layer < std::ssize(*read.chunks); ++layer)
-      AddChunk(read.name, layer, (*read.chunks)[layer]);
-  }
+  if (reader_.HandleRead(read).empty()) return;
+  for (int layer = 0; layer < std::ssize(*read.chunks); ++layer)
+    AddChunk(read.name, layer, (*read.chunks)[layer]);
 }
 
 std::set<SpanPin> SpanExchange::AdvanceFileReads() {
@@ -119,16 +114,7 @@ bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chun
     return false;
   }
   if (chunk.has_owner()) cache_.AdoptOwner(chunk.name(), chunk.owner());
-  bool is_stored = StoreChunk(chunk.name(), chunk.layer(), bytes, chunk.checksum());
-  for (const Subscription& subscription : subscriptions_) {
-    const FetchHandle fetch = subscription.fetch.lock();
-    if (fetch && fetch->detached_span && fetch->span->name == chunk.name() &&
-        chunk.layer() == std::ssize(fetch->span->chunks) && !cache_.IsComplete(*fetch->span)) {
-      fetch->detached_span->chunks.push_back(bytes);
-      is_stored = true;
-    }
-  }
-  return is_stored;
+  return StoreChunk(chunk.name(), chunk.layer(), bytes, chunk.checksum());
 }
 
 void SpanExchange::SendChunks(const NodeId& peer, Subscriber& subscriber) {

@@ -12,8 +12,6 @@ struct SpanFetch {
   NodeId source;
   bool is_background = false;
   SendOrder order;  // The source adds each chunk's layer.
-  // Equal to `span` if that is outside the cache, and otherwise null.
-  std::shared_ptr<CachedSpan> detached_span;
 };
 
 // Keeps a fetch active, and its span pinned.

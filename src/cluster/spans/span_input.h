@@ -15,8 +15,7 @@ struct SpanInput {
   int imported_layer_count = 0;
 };
 
-// Passes the chunks that have arrived since the last call to the task. Those of a detached span
-// are freed when the task has decoded them.
+// Passes the chunks that have arrived since the last call to the task.
 inline void ImportArrivedChunks(SessionContext& context, TaskId task_id,
                                 std::vector<SpanInput>& inputs) {
   // Each pass imports one layer of each input, so that the first layer can start early.
@@ -27,7 +26,6 @@ inline void ImportArrivedChunks(SessionContext& context, TaskId task_id,
       const int layer = input.imported_layer_count++;
       context.core.outbox.executor_commands.emplace_back(ImportChunk{
           task_id, DecodeSpan(span.identity), layer, span.chunks[layer], input.usable_end});
-      if (input.fetch->detached_span) input.fetch->detached_span->chunks[layer] = nullptr;
       has_imported = true;
     }
   }

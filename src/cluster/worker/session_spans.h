@@ -18,13 +18,9 @@ struct SessionSpans {
     SpanPin pin;  // Null if the owner has released its memory.
     int64_t byte_count = 0;
     int usable_end = 0;
-    NodeId other_holder;  // As of the placement. May be empty.
-    // False if the placement lacked the memory to keep it until a standby has it.
-    bool is_reserved = true;
+    NodeId other_holder;    // As of the placement. May be empty.
     bool has_file = false;  // On the owner's disk.
-    // The task can hold all its chunks beside its whole cache, so releasing it during the prefill
-    // would free nothing.
-    bool is_held_by_prefill = false;
+    bool is_input = false;  // The task attends from its chunks, so it is never released.
 
     bool IsOnOwner() const { return pin || has_file; }
   };

@@ -247,12 +247,12 @@ bool StandbyCopies::ReleaseSavedSpans() {
 
 // The copies of a silent owner go last, because their takeovers are about to start. Unfinished
 // copies go first, and then large ones, so that the fewest sessions lose their standby.
-bool StandbyCopies::DropCopy(MemoryRole role) {
+bool StandbyCopies::DropCopy(MemoryRole role, bool includes_pending_writes) {
   const auto holds_memory = [&](const Copy& copy) {
     const auto is_pinned = [](const CopiedSpan& span) { return span.fetch != nullptr; };
     // The last pins of such a copy end when their spans are written.
     const bool is_on_disk =
-        role == MemoryRole::kStandby && IsWrittenToDisk(copy) &&
+        !includes_pending_writes && role == MemoryRole::kStandby && IsWrittenToDisk(copy) &&
         std::ranges::none_of(copy.spans | std::views::take(copy.initial_span_count), is_pinned);
     return copy.role == role && !is_on_disk && std::ranges::any_of(copy.spans, is_pinned);
   };

@@ -31,7 +31,8 @@ class StandbyCopies {
   // Unpins the spans with a file of one first copy. Returns false if there is none.
   bool ReleaseSavedSpans();
   // Drops one copy with `role` and tells its owner. Returns false if there is none.
-  bool DropCopy(MemoryRole role);
+  // It skips a copy whose only pins await their files, unless `includes_pending_writes`.
+  bool DropCopy(MemoryRole role, bool includes_pending_writes = false);
 
  private:
   using CopyKey = std::pair<NodeId, uint64_t>;  // The owner and its copy ID.

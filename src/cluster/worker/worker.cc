@@ -105,12 +105,7 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
     }
     WorkerJob& job = jobs_.at(key);
     if (job.HasSession()) standby_copies_.MarkAsTakenOver(job.GetResponseId());
-    // Further takeovers can start during a takeover's prefill, and then cannot reclaim its inputs.
-    const MemoryLedger ledger = BuildLedger();
-    const int64_t takeover_bytes =
-        job.IsRecovery() ? ledger.GetSessionMemory().GetMaxTakeoverBytes() : 0;
-    job.StartTasks(/*is_memory_short=*/ledger.CountBytes(MemoryRole::kDuplicate) + takeover_bytes >
-                   ledger.GetBudgetBytes());
+    job.StartTasks();
   }
   MaintainStandbys();
   jobs_.at(key).SendReport();
@@ -347,8 +342,7 @@ void Worker::HandleTick() {
   exchange_.HandleTick();
   files_.HandleTick();
   AdvanceFileReads();
-  if (context_.GetTime() >= next_reclaim_time_ || !BuildLedger().FitsBudget(MemoryRole::kSpare))
-    ReclaimMemory();
+  if (context_.GetTime() >= next_reclaim_time_ || !BuildLedger().FitsBudget()) ReclaimMemory();
   cache_.PublishChanges();
 }
 

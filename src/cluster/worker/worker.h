@@ -55,6 +55,10 @@ class Worker {
   const SpanFiles& GetFiles() const { return files_; }
   bool IsIdle() const { return jobs_.empty() && head_service_.IsIdle(); }
 
+  // Reclaims the memory for an increase.
+  void SetExternalMemory(const ExternalMemory& memory);
+  MemoryLedger BuildLedger() const;
+
  private:
   using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
 
@@ -83,10 +87,11 @@ class Worker {
   void UpdateFlexPause();
 
   // worker_memory.cc
-  MemoryLedger BuildLedger() const;
   Status CheckMemory(const WorkerJob& job) const;
   void ReclaimMemory();
-  bool ReleaseMemory();
+  void GrantDecodedContexts(MemoryLedger& ledger);
+  bool ReleaseUnreservedMemory();
+  bool ReleaseReservedMemory(const MemoryLedger& ledger);
   bool ReleaseJobSpans(MemoryRole role);
   bool EvictJob(MemoryRole role);
 
@@ -102,6 +107,7 @@ class Worker {
   std::set<TaskId> paused_task_ids_;
   PrefillMeter prefill_meter_{context_};
   double decode_time_factor_ = 1;
+  ExternalMemory external_memory_;
   Instant next_reclaim_time_;
   Duration excess_rebuild_delay_{0};  // By new requests, beyond their share.
 };

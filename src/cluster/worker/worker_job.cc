@@ -87,8 +87,7 @@ Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
   return {};
 }
 
-void WorkerJob::StartTasks(bool is_memory_short) {
-  const bool allocates_cache_in_advance = !is_memory_short && !session_.HasReleasedSpans();
+void WorkerJob::StartTasks() {
   for (auto& [task_id, task] : tasks_) {
     task.has_started = true;
     context_.core.outbox.executor_commands.emplace_back(
@@ -99,17 +98,9 @@ void WorkerJob::StartTasks(bool is_memory_short) {
                   .generates = task.placed.generates(),
                   .known_tokens = ParseKnownTokens(tokens_),
                   .priority = priority_,
-                  .is_urgent = task.placed.is_urgent(),
-                  .allocates_cache_in_advance = allocates_cache_in_advance});
+                  .is_urgent = task.placed.is_urgent()});
   }
-  for (SessionSpans::Span& span : session_.spans) {
-    if (!span.pin) continue;
-    cache_.MarkAsWholeContext(*span.pin);
-    // The remote inputs of a new request are decoded layer by layer, as they are computed.
-    span.is_held_by_prefill =
-        allocates_cache_in_advance &&
-        (is_recovery_ || cache_.IsComplete(*span.pin) || files_.Contains(span.name));
-  }
+  for (const SessionSpans::Span& span : session_.spans) cache_.MarkAsWholeContext(*span.pin);
   if (HasSession()) KeepSessionFiles();
   ImportChunks();
 }
@@ -145,19 +136,16 @@ Status WorkerJob::OpenTask(const wire::PlacedTask& placed) {
   *task.progress.mutable_range() = placed.range();
   const SendOrder order{.priority = priority_, .position = range.begin};
   for (const wire::TaskInput& encoded_input : placed.inputs()) {
-    const bool is_reserved = !placed.generates() || encoded_input.standby_source().empty();
     const bool is_local = encoded_input.source() == context_.view.self;
-    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order, placed.generates()));
+    SEQSPLIT_ASSIGN_OR_RETURN(SpanInput input, OpenInput(encoded_input, order));
     if (const SpanPin& span = input.fetch->span; placed.generates()) {
       session_.spans.push_back({.identity = span->identity,
                                 .name = span->name,
-                                .pin = input.fetch->detached_span ? nullptr : span,
+                                .pin = span,
                                 .byte_count = span->complete_byte_count,
                                 .usable_end = input.usable_end,
-                                .other_holder = is_reserved && !is_local
-                                                    ? encoded_input.source()
-                                                    : encoded_input.standby_source(),
-                                .is_reserved = is_reserved});
+                                .other_holder = is_local ? NodeId() : encoded_input.source(),
+                                .is_input = true});
     }
     task.inputs.push_back(std::move(input));
   }
@@ -171,8 +159,7 @@ Status WorkerJob::OpenTask(const wire::PlacedTask& placed) {
   return {};
 }
 
-Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendOrder& order,
-                                       bool generates) {
+Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendOrder& order) {
   const ContextSpan span = DecodeSpan(input.span());
   const wire::SpanIdentity identity = input.span().block_keys().empty() && span.range.begin >= 0
                                           ? IdentifySpan(plan_, block_keys_.GetKeys(), span)
@@ -183,15 +170,9 @@ Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendO
                      "input [{}, {}) belongs to another plan or prompt", span.range.begin,
                      span.range.end);
   }
-  // The owner keeps no copy in memory of a span that it reads from its file, or lacks room for.
-  const std::string name = ComputeSpanName(identity);
-  const SpanPin cached = cache_.FindSpan(name);
-  const bool is_read = files_.Contains(name) && !(cached && cache_.IsComplete(*cached));
-  const bool lacks_room = !input.standby_source().empty() && input.source() != context_.view.self;
-  const bool is_detached = generates && (is_read || lacks_room);
-  SpanExchange::Fetch fetch{.source = input.source(), .order = order};
-  if (is_detached) fetch.detached_span = cache_.CreateDetachedSpan(identity, origin_);
-  fetch.span = is_detached ? fetch.detached_span : cache_.PinSpan(identity, origin_, usable_end);
+  SpanExchange::Fetch fetch{.span = cache_.PinSpan(identity, origin_, usable_end),
+                            .source = input.source(),
+                            .order = order};
   return SpanInput{.fetch = exchange_.StartFetch(std::move(fetch)), .usable_end = usable_end};
 }
 

@@ -32,8 +32,7 @@ class WorkerJob {
 
   // Checks the tasks and their inputs against the plan and the tokens, and pins their spans.
   Status OpenTasks(const wire::JobAssignment& assignment);
-  // `is_memory_short` is true if the node cannot hold the inputs beside the cache.
-  void StartTasks(bool is_memory_short);
+  void StartTasks();
   // Call it before destruction.
   void StopTasks();
 
@@ -71,6 +70,11 @@ class WorkerJob {
   void AddToLedger(MemoryLedger& ledger) const;
   // Unpins the spans with `role`, which is kDuplicate or kStandby. Returns false if there is none.
   bool ReleaseSpans(MemoryRole role);
+  // Returns the size of the session's decoded context, or 0 unless it is decoding.
+  int64_t EstimateDecodedContextBytes() const;
+  bool KeepsDecodedContext() const { return keeps_decoded_context_ && HasSession(); }
+  // Requires HasSession().
+  void SetDecodedContextKept(bool is_kept);
   // True if it continues a response that has lost or must leave its owner.
   bool IsRecovery() const { return is_recovery_; }
 
@@ -116,13 +120,13 @@ class WorkerJob {
   };
 
   Status OpenTask(const wire::PlacedTask& placed);
-  Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order, bool generates);
+  Result<SpanInput> OpenInput(const wire::TaskInput& input, const SendOrder& order);
   SpanPin PinOutput(const ContextSpan& span);
   bool HasPassedAllLayers(const Task& task) const;
   const Task* FindSessionTask() const;
   TaskExtent GetExtent(const Task& task) const;
   TaskExtent GetExtent(TokenRange range) const;
-  int64_t EstimateCacheBytes(const Task& task, int added_token_count) const;
+  int64_t EstimateOwnCacheBytes(const Task& task, int added_token_count) const;
   void UpdateSession();
   bool IsSessionWorthSaving() const;
   bool IsMemoryContended() const;
@@ -159,6 +163,7 @@ class WorkerJob {
   std::map<TaskId, Task> tasks_;
   std::map<ContextSpan, SpanPin> outputs_;
   SessionSpans session_;
+  bool keeps_decoded_context_ = false;
   std::vector<SpanFiles::Handle> file_handles_;  // Of the session's first spans.
   int next_saving_token_count_ = 0;
   SpanExchange::FetchHandle restoring_fetch_;  // Of RestoreMissingSpan.

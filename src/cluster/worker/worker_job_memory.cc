@@ -15,20 +15,24 @@ TaskExtent WorkerJob::GetExtent(const Task& task) const {
 TaskExtent WorkerJob::GetExtent(TokenRange range) const { return FindTaskExtent(plan_, range); }
 
 // The result changes once in each block, so that few heartbeats are sent early.
-int64_t WorkerJob::EstimateCacheBytes(const Task& task, int added_token_count) const {
+int64_t WorkerJob::EstimateOwnCacheBytes(const Task& task, int added_token_count) const {
   const int decoded_count =
       header_->prompt_tokens_size() + CountTokens() - task.placed.range().end();
   const int answer_token_count =
       std::min(decoded_count - decoded_count % kBlockTokenCount + added_token_count,
                decoded_count + CountRemainingTokens());
-  return static_cast<int64_t>(cost_model_->EstimateCacheBytes(GetExtent(task), answer_token_count));
+  return static_cast<int64_t>(
+      cost_model_->EstimateOwnCacheBytes(GetExtent(task), answer_token_count));
 }
 
 void WorkerJob::UpdateSession() {
   const Task* task = FindSessionTask();
   if (task == nullptr) return;
   session_.is_in_prefill = !HasPassedAllLayers(*task);
-  session_.cache_bytes = EstimateCacheBytes(*task, kReservedAnswerTokenCount);
+  session_.cache_bytes = EstimateOwnCacheBytes(*task, kReservedAnswerTokenCount);
+  for (const SessionSpans::Span& span : session_.spans) {
+    if (span.is_input) session_.cache_bytes += span.byte_count;
+  }
   const int end = header_->prompt_tokens_size() + CountTokens();
   session_.takeover_operation_count =
       cost_model_->CountOperations(GetExtent(TokenRange{end, end + kBlockTokenCount / 2}));
@@ -44,12 +48,12 @@ MemoryRole WorkerJob::GetPrefillRole() const {
 
 MemoryRole WorkerJob::GetSessionSpanRole(int span_index) const {
   const SessionSpans::Span& span = session_.spans[span_index];
+  if (span.is_input && HasSession()) return MemoryRole::kStream;
   if (!cache_.IsComplete(*span.pin))
     return session_.is_in_prefill ? GetPrefillRole() : MemoryRole::kStream;
-  if (session_.is_in_prefill && span.is_held_by_prefill) return GetPrefillRole();
   if (span.has_file) return MemoryRole::kDuplicate;
   const bool awaits_file = session_.is_saved && files_.IsWritable();
-  const bool awaits_copy = span_index >= standbys_.CountCopiedSpans() && span.is_reserved;
+  const bool awaits_copy = span_index >= standbys_.CountCopiedSpans();
   return awaits_file || awaits_copy ? MemoryRole::kStandby : MemoryRole::kDuplicate;
 }
 
@@ -72,10 +76,27 @@ void WorkerJob::AddToLedger(MemoryLedger& ledger) const {
   if (restoring_fetch_) ledger.AddSpan(MemoryRole::kStandby, restoring_fetch_->span);
   const Task* task = FindSessionTask();
   if (task == nullptr) return;
-  const int64_t cache_bytes = EstimateCacheBytes(*task, kBlockTokenCount);
+  const int64_t cache_bytes = EstimateOwnCacheBytes(*task, kBlockTokenCount);
   ledger.AddEngineBytes(MemoryRole::kStream, cache_bytes);
-  ledger.AddGrowthBytes(EstimateCacheBytes(*task, kReservedAnswerTokenCount) - cache_bytes);
-  ledger.AddFinalBytes(EstimateCacheBytes(*task, header_->sampling().max_tokens()));
+  ledger.AddGrowthBytes(EstimateOwnCacheBytes(*task, kReservedAnswerTokenCount) - cache_bytes);
+  ledger.AddFinalBytes(EstimateOwnCacheBytes(*task, header_->sampling().max_tokens()));
+  for (const SpanInput& input : task->inputs) ledger.AddFinalSpan(input.fetch->span);
+  if (keeps_decoded_context_)
+    ledger.AddEngineBytes(MemoryRole::kDecodedContext, EstimateDecodedContextBytes());
+}
+
+int64_t WorkerJob::EstimateDecodedContextBytes() const {
+  const Task* task = FindSessionTask();
+  if (task == nullptr || !HasPassedAllLayers(*task)) return 0;
+  return static_cast<int64_t>(cost_model_->EstimateDecodedContextBytes(GetExtent(*task)));
+}
+
+void WorkerJob::SetDecodedContextKept(bool is_kept) {
+  keeps_decoded_context_ = is_kept;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.placed.generates())
+      context_.core.outbox.executor_commands.emplace_back(KeepDecodedContext{task_id, is_kept});
+  }
 }
 
 std::vector<SpanPin> WorkerJob::ListPinnedSpans(const Task& task) const {
@@ -88,7 +109,6 @@ std::vector<SpanPin> WorkerJob::ListPinnedSpans(const Task& task) const {
   return spans;
 }
 
-// The engine has every chunk of a complete input, and frees each when it has decoded it.
 bool WorkerJob::ReleaseSpans(MemoryRole role) {
   std::set<SpanPin> kept_spans;
   bool has_released = role == MemoryRole::kStandby && std::exchange(restoring_fetch_, nullptr);
@@ -106,7 +126,7 @@ bool WorkerJob::ReleaseSpans(MemoryRole role) {
   }
   for (auto& [task_id, task] : tasks_) {
     has_released |= std::erase_if(task.inputs, [&](const SpanInput& input) {
-                      return !input.fetch->detached_span && !kept_spans.contains(input.fetch->span);
+                      return !kept_spans.contains(input.fetch->span);
                     }) > 0;
   }
   has_released |= std::erase_if(outputs_, [&](const auto& entry) {

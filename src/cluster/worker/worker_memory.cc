@@ -8,6 +8,13 @@
 #include "cluster/worker/worker.h"
 
 namespace seqsplit {
+namespace {
+
+// A context is decoded only if one part in this many of the budget then stays free, so that the
+// next prefill or answer block does not release it again.
+constexpr int kDecodingHeadroomDivisor = 6;
+
+}  // namespace
 
 MemoryLedger Worker::BuildLedger() const {
   MemoryLedger ledger(context_.GetSelf().memory_budget_bytes);
@@ -15,6 +22,8 @@ MemoryLedger Worker::BuildLedger() const {
   standby_copies_.AddToLedger(ledger);
   head_service_.AddToLedger(ledger);
   exchange_.AddToLedger(ledger);
+  ledger.AddEngineBytes(MemoryRole::kOptional, external_memory_.optional_bytes);
+  ledger.AddEngineBytes(MemoryRole::kPrefill, external_memory_.request_bytes);
   return ledger;
 }
 
@@ -39,20 +48,49 @@ Status Worker::CheckMemory(const WorkerJob& job) const {
   return {};
 }
 
+void Worker::SetExternalMemory(const ExternalMemory& memory) {
+  external_memory_ = memory;
+  ReclaimMemory();
+}
+
 void Worker::ReclaimMemory() {
   next_reclaim_time_ = context_.GetTime() + context_.timing.progress_interval;
   for (auto& [key, job] : jobs_) job.FindSessionFiles();
   MemoryLedger ledger = BuildLedger();
-  while (!ledger.FitsBudget(MemoryRole::kSpare) && ReleaseMemory()) ledger = BuildLedger();
+  while (!ledger.FitsBudget() && (ReleaseUnreservedMemory() || ReleaseReservedMemory(ledger))) {
+    ledger = BuildLedger();
+  }
+  GrantDecodedContexts(ledger);
   cache_.EvictSpans(ledger.GetSpanLimitBytes());
 }
 
-// Releases one holder of the earliest MemoryRole that has any. Returns false if none is left.
-bool Worker::ReleaseMemory() {
-  using enum MemoryRole;
-  if (standby_copies_.DropCopy(kSpare) || ReleaseJobSpans(kDuplicate) ||
-      standby_copies_.ReleaseSavedSpans())
+void Worker::GrantDecodedContexts(MemoryLedger& ledger) {
+  const int64_t limit_bytes =
+      ledger.GetBudgetBytes() - ledger.GetBudgetBytes() / kDecodingHeadroomDivisor;
+  for (auto& [key, job] : jobs_) {
+    if (job.KeepsDecodedContext()) continue;
+    const int64_t byte_count = job.EstimateDecodedContextBytes();
+    if (byte_count == 0 || ledger.CountBytes() + byte_count > limit_bytes) continue;
+    job.SetDecodedContextKept(true);
+    ledger.AddEngineBytes(MemoryRole::kDecodedContext, byte_count);
+  }
+}
+
+// These two release one holder of the earliest MemoryRole that has any, and return false if none is
+// left. The holders of kOptional release it themselves.
+bool Worker::ReleaseUnreservedMemory() {
+  for (auto& [key, job] : jobs_) {
+    if (!job.KeepsDecodedContext()) continue;
+    job.SetDecodedContextKept(false);
     return true;
+  }
+  return standby_copies_.DropCopy(MemoryRole::kSpare) || ReleaseJobSpans(MemoryRole::kDuplicate) ||
+         standby_copies_.ReleaseSavedSpans();
+}
+
+bool Worker::ReleaseReservedMemory(const MemoryLedger& ledger) {
+  using enum MemoryRole;
+  if (ledger.FitsBudget(kStandby)) return false;
   if (!head_service_.IsIdle()) {
     head_service_.EndLease();
     return true;
@@ -61,7 +99,8 @@ bool Worker::ReleaseMemory() {
   if (!files_.IsWritable() && ReleaseJobSpans(kStandby)) return true;
   return exchange_.CancelTransfers(kStandby) || standby_copies_.DropCopy(kStandby) ||
          ReleaseJobSpans(kStandby) || EvictJob(kPrefill) || exchange_.CancelTransfers(kPrefill) ||
-         EvictJob(kStream);
+         standby_copies_.DropCopy(kStandby, /*includes_pending_writes=*/true) ||
+         (!ledger.FitsBudget(kStream) && EvictJob(kStream));
 }
 
 // The largest session goes first, so that the fewest sessions depend on other nodes' copies.

@@ -7,8 +7,8 @@ namespace {
 constexpr int kContextTokenCount = 12800;
 constexpr int kPromptTokenCount = kContextTokenCount + 1;
 
-// Every response has a context of one span. Memory is in units of that span's size, in which the
-// cache of a session takes 1.12.
+// Every response has a context of one span. Memory is in units of that span's size, in which a
+// session takes 1.03 with its span, and its decoded context 1.12 more.
 class WorkerMemoryTest : public SessionTest {
  protected:
   static constexpr ContextSpan kSpan{ContextKind::kRows, {0, kContextTokenCount}};
@@ -75,6 +75,16 @@ class WorkerMemoryTest : public SessionTest {
     return assignment;
   }
 
+  // Returns a job that computes the span itself, and so holds it beside its cache.
+  wire::JobAssignment MakeProducerAssignment(const std::string& principal) {
+    wire::JobAssignment assignment = MakeAssignment(principal, "");
+    wire::PlacedTask& task = *assignment.mutable_tasks(0);
+    task.clear_inputs();
+    task.mutable_range()->set_begin(0);
+    task.set_exports_rows(true);
+    return assignment;
+  }
+
   // Returns false if the node refuses the job.
   bool AssignJob(const wire::JobAssignment& assignment) {
     core_.outbox = {};
@@ -91,6 +101,17 @@ class WorkerMemoryTest : public SessionTest {
     for (int index = 0; index < token_count; ++index)
       worker_.HandleExecutorEvent(TokenProduced{task_.task_id});
     worker_.HandleTick();
+  }
+
+  // Returns the latest KeepDecodedContext of each task.
+  std::map<TaskId, bool> ListDecodedContexts() {
+    core_.now += context_.timing.progress_interval;
+    worker_.HandleTick();
+    for (const ExecutorCommand& command : core_.outbox.executor_commands) {
+      if (const auto* keep = std::get_if<KeepDecodedContext>(&command))
+        decoded_contexts_[keep->task_id] = keep->is_kept;
+    }
+    return decoded_contexts_;
   }
 
   void AddDisk() {
@@ -115,6 +136,7 @@ class WorkerMemoryTest : public SessionTest {
   }
 
   bool has_disk_ = false;
+  std::map<TaskId, bool> decoded_contexts_;
   double span_bytes_ = static_cast<double>(planner_.CountSpanBytes({}, kSpan));
   Worker worker_{context_};
   StartTask task_;  // Of the latest job.
@@ -125,8 +147,10 @@ TEST_F(WorkerMemoryTest, CountsASpanOnceForAllItsHolders) {
   ASSERT_TRUE(AddStandbyCopy("n2", "alice"));
   EXPECT_EQ(CountReservedSpans(), 1);
   ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0")));
-  EXPECT_NEAR(CountReservedSpans(), 2.14, 0.02);
-  EXPECT_TRUE(task_.allocates_cache_in_advance);
+  EXPECT_NEAR(CountReservedSpans(), 1.07, 0.02);
+  SetBudget(2.6);
+  for (int index = 0; index < 4; ++index) ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0")));
+  EXPECT_NEAR(CountReservedSpans(), 1.33, 0.02);
 }
 
 TEST_F(WorkerMemoryTest, PausesFlexTasksDuringACallAndKeepsTheirMemory) {
@@ -159,42 +183,69 @@ TEST_F(WorkerMemoryTest, LoadsASavedCopyOnlyIntoSpareMemory) {
   EXPECT_TRUE(is_read_with_budget(2));
 }
 
-TEST_F(WorkerMemoryTest, ConvertsAStandbyCopyIntoTheCacheOfATakeover) {
-  SetBudget(2.2);
+TEST_F(WorkerMemoryTest, TakesOverInTheMemoryOfTheStandbyCopies) {
+  SetBudget(2.1);
   ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
   ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
-  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY)));
-  EXPECT_FALSE(task_.allocates_cache_in_advance);
-  EXPECT_FALSE(IsCached("alice"));
-  EXPECT_TRUE(IsCached("bob"));
-}
-
-// Such a task has its whole cache beside its inputs, until it has passed all layers.
-TEST_F(WorkerMemoryTest, CountsTheInputsOfATakeoverThatAllocatesItsCacheInAdvance) {
-  SetBudget(2.5);
-  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
-  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY)));
-  ASSERT_TRUE(task_.allocates_cache_in_advance);
-  SetBudget(3.5);
-  const wire::JobAssignment assignment = MakeAssignment("bob", "n1", wire::WORK_CLASS_RECOVERY);
-  EXPECT_FALSE(AssignJob(assignment));
-  DecodeTokens(1);
-  EXPECT_TRUE(AssignJob(assignment));
-}
-
-TEST_F(WorkerMemoryTest, AllocatesNoCacheInAdvanceIfTheNextTakeoverNeedsTheMemoryOfItsInputs) {
-  SetBudget(3.2);
-  for (const char* principal : {"alice", "bob"}) ASSERT_TRUE(AddStandbyCopy("n1", principal));
   for (const char* principal : {"alice", "bob"}) {
     ASSERT_TRUE(AssignJob(MakeAssignment(principal, "n0", wire::WORK_CLASS_RECOVERY)));
-    EXPECT_FALSE(task_.allocates_cache_in_advance);
+    DecodeTokens(1);
+    EXPECT_TRUE(IsCached("alice") && IsCached("bob"));
+    EXPECT_TRUE(ListDecodedContexts().empty());
   }
 }
 
-TEST_F(WorkerMemoryTest, AdoptsAnOrphanedDecodeThatIsBehindTheRecordIfItHasReleasedItsSpans) {
-  ASSERT_TRUE(AddStandbyCopy("n1", "alice"));
-  SetBudget(1.5);
+TEST_F(WorkerMemoryTest, CountsTheInputsOfASessionEvenIfTheyHaveFiles) {
+  AddDisk();
+  ASSERT_TRUE(AddSavedCopy("n1", "alice"));
+  SetBudget(2);
   ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n0", wire::WORK_CLASS_RECOVERY)));
+  DecodeTokens(1);
+  EXPECT_FALSE(AssignJob(MakeAssignment("bob", "n1", wire::WORK_CLASS_RECOVERY)));
+}
+
+TEST_F(WorkerMemoryTest, KeepsADecodedContextOnlyInMemoryThatNothingElseNeeds) {
+  SetBudget(3);
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  DeliverSpan("alice");
+  EXPECT_TRUE(ListDecodedContexts().empty());
+  DecodeTokens(1);
+  EXPECT_TRUE(ListDecodedContexts().at(task_.task_id));
+  EXPECT_NEAR(CountReservedSpans(), 1.02, 0.02);
+  ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
+  EXPECT_FALSE(ListDecodedContexts().at(task_.task_id));
+  SetBudget(3.3);
+  EXPECT_FALSE(ListDecodedContexts().at(task_.task_id));
+  SetBudget(4);
+  EXPECT_TRUE(ListDecodedContexts().at(task_.task_id));
+}
+
+TEST_F(WorkerMemoryTest, RefusesAndDropsNothingThatIsReservedForOptionalMemory) {
+  SetBudget(2.3);
+  ASSERT_TRUE(AddStandbyCopy("n2", "carol", /*rank=*/1));
+  worker_.SetExternalMemory({.optional_bytes = static_cast<int64_t>(2 * span_bytes_)});
+  EXPECT_FALSE(IsCached("carol"));
+  core_.outbox = {};
+  ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  DecodeTokens(1);
+  EXPECT_NEAR(CountReservedSpans(), 2.02, 0.02);
+  EXPECT_NEAR(worker_.BuildLedger().CountUnneededBytes() / span_bytes_, 0.16, 0.02);
+}
+
+TEST_F(WorkerMemoryTest, ReservesTheMemoryOfRequestsButEvictsNoStreamForIt) {
+  SetBudget(2);
+  worker_.SetExternalMemory({.request_bytes = static_cast<int64_t>(1.5 * span_bytes_)});
+  EXPECT_FALSE(AssignJob(MakeAssignment("alice", "n1")));
+  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1", wire::WORK_CLASS_RECOVERY)));
+  DecodeTokens(1);
+  EXPECT_EQ(worker_.GetLoad().generating_session_count, 1);
+}
+
+TEST_F(WorkerMemoryTest, AdoptsAnOrphanedDecodeThatIsBehindTheRecordIfItHasReleasedItsSpans) {
+  ASSERT_TRUE(AssignJob(MakeProducerAssignment("alice")));
+  DeliverSpan("alice");
+  SetBudget(1.5);
   DecodeTokens(2);
   ASSERT_FALSE(IsCached("alice"));
   view_.nodes["n5"].is_reachable = false;
@@ -212,7 +263,7 @@ TEST_F(WorkerMemoryTest, AdoptsAnOrphanedDecodeThatIsBehindTheRecordIfItHasRelea
 }
 
 TEST_F(WorkerMemoryTest, GivesTheMemoryOfAStandbyToARecoveryButNotToANewRequest) {
-  SetBudget(2.2);
+  SetBudget(1.9);
   ASSERT_TRUE(AddStandbyCopy("n2", "bob"));
   EXPECT_FALSE(AssignJob(MakeAssignment("alice", "n1")));
   ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1", wire::WORK_CLASS_RECOVERY)));
@@ -305,10 +356,10 @@ TEST_F(WorkerMemoryTest, SendsASavedSpanInPartsThatFitTheBudget) {
 
 TEST_F(WorkerMemoryTest, SavesAShortAnswerWhenHalfOfTheBudgetIsReserved) {
   AddDisk();
-  SetBudget(3);
   context_.min_saving_benefit = 1;
-  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  ASSERT_TRUE(AssignJob(MakeProducerAssignment("alice")));
   DeliverSpan("alice");
+  SetBudget(3);
   DecodeTokens(1);
   EXPECT_TRUE(core_.outbox.span_file_commands.empty());
   view_.nodes["n0"].memory_reserved_bytes = worker_.GetLoad().memory_reserved_bytes;
@@ -319,7 +370,7 @@ TEST_F(WorkerMemoryTest, SavesAShortAnswerWhenHalfOfTheBudgetIsReserved) {
 }
 
 TEST_F(WorkerMemoryTest, GivesTheMemoryOfAPrefillToARecovery) {
-  SetBudget(2.2);
+  SetBudget(1.9);
   wire::JobAssignment prefill = MakeAssignment("bob", "n1");
   prefill.mutable_tasks(0)->set_generates(false);
   ASSERT_TRUE(AssignJob(prefill));
@@ -330,7 +381,7 @@ TEST_F(WorkerMemoryTest, GivesTheMemoryOfAPrefillToARecovery) {
 }
 
 TEST_F(WorkerMemoryTest, GivesTheMemoryOfASpareToANewRequest) {
-  SetBudget(2.2);
+  SetBudget(1.9);
   ASSERT_TRUE(AddStandbyCopy("n2", "bob", /*rank=*/1));
   EXPECT_EQ(CountReservedSpans(), 0);
   EXPECT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
@@ -346,7 +397,7 @@ TEST_F(WorkerMemoryTest, RefusesACopyThatItCouldNotTakeOverWithTheOwnersOthers) 
 }
 
 TEST_F(WorkerMemoryTest, ReservesAStandbyAtAdmissionAndItsOwnSpansUntilThatHasThem) {
-  ASSERT_TRUE(AssignJob(MakeAssignment("alice", "n1")));
+  ASSERT_TRUE(AssignJob(MakeProducerAssignment("alice")));
   worker_.HandleTick();
   EXPECT_TRUE(TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().is_in_prefill());
   DeliverSpan("alice");
@@ -377,23 +428,8 @@ TEST_F(WorkerMemoryTest, ReservesAnswerTokensAsTheyComeAndStarvesNoStream) {
   DeliverSpan("alice");
   DecodeTokens(kContextTokenCount * 3 / 2 - 2);
   EXPECT_FALSE(IsCached("bob"));
-  EXPECT_NEAR(CountReservedSpans(), 2.8, 0.02);
+  EXPECT_NEAR(CountReservedSpans(), 2.68, 0.02);
   EXPECT_EQ(worker_.GetLoad().generating_session_count, 1);
-}
-
-TEST_F(WorkerMemoryTest, KeepsNoChunkOfAnInputThatTheStandbyFetchesElsewhere) {
-  SetBudget(1.2);
-  wire::JobAssignment assignment = MakeAssignment("alice", "n1");
-  assignment.mutable_tasks(0)->mutable_inputs(0)->set_standby_source("n3");
-  ASSERT_TRUE(AssignJob(assignment));
-  const SharedBytes bytes = ShareBytes("bytes");
-  DeliverSpan("alice", bytes);
-  EXPECT_EQ(core_.outbox.executor_commands.size(), 1 + context_.GetModel().layer_count);
-  core_.outbox = {};
-  EXPECT_EQ(bytes.use_count(), 1);
-  DecodeTokens(1);
-  EXPECT_EQ(TakeMessage(wire::SessionMessage::kStandbyUpdate).standby_update().span_sources().at(0),
-            "n3");
 }
 
 TEST_F(WorkerMemoryTest, WritesNoFileForADocumentWithoutAQuestionWhileMemoryIsShort) {

@@ -45,6 +45,13 @@ class WorkerTest : public SessionTest {
     core_.outbox = {};
   }
 
+  bool HasStartedOrStoppedTask() const {
+    return std::ranges::any_of(core_.outbox.executor_commands, [](const ExecutorCommand& command) {
+      return std::holds_alternative<StartTask>(command) ||
+             std::holds_alternative<StopTask>(command);
+    });
+  }
+
   static wire::JobAssignment AddKnownTokens(wire::JobAssignment assignment, int token_count) {
     for (int index = 0; index < token_count; ++index) {
       assignment.add_known_tokens()->set_index(index);
@@ -113,7 +120,7 @@ TEST_F(WorkerTest, ContinuesTheDecodeOfALostGatewayForANewOne) {
   worker_.HandleTick();
   ASSERT_TRUE(worker_.HasOrphanedJob("resp_alice"));
   EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);
-  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+  EXPECT_FALSE(HasStartedOrStoppedTask());
   const OutgoingMessage message = TakeMessages(wire::SessionMessage::kTokenDelivery).at(0);
   const wire::TokenDelivery& delivery = message.envelope.session().token_delivery();
   EXPECT_EQ(message.destination, "n2");
@@ -127,7 +134,7 @@ TEST_F(WorkerTest, ContinuesTheDecodeBeforeASilentGatewayIsUnreachable) {
   StartDecoding(5);
   view_.nodes["n1"].is_suspected = true;
   EXPECT_EQ(Assign("n2", AddKnownTokens(MakeAssignment(7), 3)), wire::JobReport::STATE_GRANTED);
-  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+  EXPECT_FALSE(HasStartedOrStoppedTask());
 }
 
 TEST_F(WorkerTest, KeepsTheDecodeOfAWorkingGateway) {

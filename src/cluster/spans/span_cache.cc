@@ -83,7 +83,9 @@ SpanPin SpanCache::PinSpan(const wire::SpanIdentity& identity, const SpanOrigin&
   span->response_ids.insert(origin.response_id);
   span->last_use_time = context_.GetTime();
   if (usable_end >= identity.range().end()) AddOwner(*span, origin.BuildOwner());
+  span_byte_count_ -= CountSpanBytes(*span);
   span->index_byte_count = EstimateIndexBytes(*span, context_.GetModel().layer_count);
+  span_byte_count_ += CountSpanBytes(*span);
   return span;
 }
 
@@ -95,12 +97,24 @@ void SpanCache::AdoptOwner(const std::string& name, const wire::SpanOwner& owner
 void SpanCache::AddOwner(CachedSpan& span, wire::SpanOwner owner) {
   if (context_.is_deleted(owner.response_id(), owner.principal())) return;
   if (owner.is_unstored()) unstored_activity_times_[owner.response_id()] = context_.GetTime();
-  std::erase_if(span.owners, [&](const wire::SpanOwner& earlier) {
+  RemoveOwners(span, [&](const wire::SpanOwner& earlier) {
     return earlier.principal() == owner.principal() &&
            earlier.document_key() == owner.document_key();
   });
-  if (span.owners.size() == kMaxOwnerCount) span.owners.erase(span.owners.begin());
+  if (span.owners.size() == kMaxOwnerCount) {
+    owner_index_.RemoveName(span.owners.front(), span.name);
+    span.owners.erase(span.owners.begin());
+  }
+  owner_index_.AddName(owner, span.name);
   span.owners.push_back(std::move(owner));
+}
+
+void SpanCache::RemoveOwners(CachedSpan& span, const SpanOwnerPredicate& is_removed) {
+  std::erase_if(span.owners, [&](const wire::SpanOwner& owner) {
+    if (!is_removed(owner)) return false;
+    owner_index_.RemoveName(owner, span.name);
+    return true;
+  });
 }
 
 SpanPin SpanCache::FindSpan(const std::string& name) const {
@@ -119,7 +133,9 @@ bool SpanCache::AppendChunk(const std::string& name, int layer, SharedBytes byte
   CachedSpan& span = *found->second;
   if (IsComplete(span) || layer != std::ssize(span.chunks)) return false;
   span.checksums.push_back(checksum);
+  span_byte_count_ -= CountSpanBytes(span);
   span.chunks.push_back(std::move(bytes));
+  span_byte_count_ += CountSpanBytes(span);
   if (IsComplete(span)) {
     span.is_erased |= span.owners.empty();
     changed_names_.insert(name);
@@ -143,10 +159,13 @@ std::vector<wire::SpanIdentity> SpanCache::OfferUsableSpans(const std::string& r
 }
 
 void SpanCache::EraseOwners(const SpanOwnerPredicate& is_erased) {
-  for (auto& [name, span] : spans_) {
-    if (std::erase_if(span->owners, is_erased) == 0 || !span->owners.empty()) continue;
+  for (const std::string& name : owner_index_.FindNames(is_erased)) {
+    const std::shared_ptr<CachedSpan>& span = spans_.at(name);
+    RemoveOwners(*span, is_erased);
+    if (!span->owners.empty()) continue;
     span->is_erased = true;
     changed_names_.insert(name);
+    if (span.use_count() == 1) RemoveSpan(name);
   }
 }
 
@@ -210,6 +229,8 @@ void SpanCache::EvictSpans(int64_t limit_bytes) {
 void SpanCache::RemoveSpan(const std::string& name) {
   const auto found = spans_.find(name);
   if (IsComplete(*found->second)) changed_names_.insert(name);
+  for (const wire::SpanOwner& owner : found->second->owners) owner_index_.RemoveName(owner, name);
+  span_byte_count_ -= CountSpanBytes(*found->second);
   spans_.erase(found);
 }
 
@@ -294,13 +315,9 @@ int64_t SpanCache::EstimateBytes(const CachedSpan& span, int64_t layer_count) co
   return span.complete_byte_count * layer_count / context_.GetModel().layer_count;
 }
 
-int64_t SpanCache::CountBytes() const {
-  int64_t byte_count = file_index_byte_count_;
-  for (const auto& [name, span] : spans_) {
-    if (span->chunks.empty()) continue;
-    byte_count += EstimateBytes(*span, std::ssize(span->chunks)) + span->index_byte_count;
-  }
-  return byte_count;
+int64_t SpanCache::CountSpanBytes(const CachedSpan& span) const {
+  if (span.chunks.empty()) return 0;
+  return EstimateBytes(span, std::ssize(span.chunks)) + span.index_byte_count;
 }
 
 }  // namespace seqsplit

@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "cluster/session_context.h"
+#include "cluster/spans/owner_index.h"
 
 namespace seqsplit {
 
@@ -88,7 +89,8 @@ class SpanCache {
   std::vector<wire::SpanIdentity> OfferUsableSpans(const std::string& response_id, const Plan& plan,
                                                    const std::string& block_keys);
 
-  // Removes these owners from every span, and erases the spans that lose their last one.
+  // Removes these owners from every span, and erases the spans that lose their last one. It drops
+  // those of them that are unpinned.
   void EraseOwners(const SpanOwnerPredicate& is_erased);
   // Removes each owner with `store: false` whose response has not been active for a retry's time.
   // One that ended before its first token has no record, whose expiry would erase its context.
@@ -111,7 +113,8 @@ class SpanCache {
 
   // Returns the size of `layer_count` of the span's chunks, from their mean size.
   int64_t EstimateBytes(const CachedSpan& span, int64_t layer_count) const;
-  int64_t CountBytes() const;  // With the index entries of spans and listed files.
+  // With the index entries of spans and listed files.
+  int64_t CountBytes() const { return span_byte_count_ + file_index_byte_count_; }
   // Returns the size of the unpinned spans of whole contexts, as of the latest EvictSpans.
   int64_t GetCachedContextBytes() const { return cached_context_bytes_; }
 
@@ -122,11 +125,15 @@ class SpanCache {
   };
 
   void AddOwner(CachedSpan& span, wire::SpanOwner owner);
+  void RemoveOwners(CachedSpan& span, const SpanOwnerPredicate& is_removed);
+  int64_t CountSpanBytes(const CachedSpan& span) const;
   void RemoveSpan(const std::string& name);
 
   SessionContext& context_;
   std::map<std::string, std::shared_ptr<CachedSpan>> spans_;
   std::map<std::string, ListedFile> listed_files_;
+  OwnerIndex<wire::SpanOwner> owner_index_;
+  int64_t span_byte_count_ = 0;  // The sum of CountSpanBytes.
   int64_t file_index_byte_count_ = 0;
   std::set<std::string> changed_names_;
   std::map<std::string, Instant> unstored_activity_times_;  // By the response ID of an owner.

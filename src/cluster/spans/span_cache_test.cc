@@ -41,5 +41,29 @@ TEST_F(SpanCacheTest, CountsTheIndexOfSpansAndFilesTowardsItsLimit) {
   EXPECT_EQ(cache.CountBytes(), 0);
 }
 
+TEST_F(SpanCacheTest, ErasesAnOwnerWithoutVisitingTheSpansOfOthers) {
+  constexpr int kBlockCount = 50;
+  constexpr int kResponseCount = 20;
+  SpanCache cache(context_);
+  for (int index = 0; index < kResponseCount; ++index) {
+    const wire::ResponseHeader header = MakeHeader(4096, 4096, std::to_string(10 + index));
+    for (int begin = 0; begin < kBlockCount * kBlockTokenCount; begin += kBlockTokenCount) {
+      const wire::SpanIdentity identity =
+          IdentifyHeaderSpan(header, {ContextKind::kRows, {begin, begin + kBlockTokenCount}});
+      const SpanPin span = cache.PinSpan(identity, BuildSpanOrigin(header, identity.block_keys()));
+      for (int layer = 0; layer < context_.GetModel().layer_count; ++layer)
+        cache.AppendChunk(span->name, layer, ShareBytes("x"), /*checksum=*/0);
+    }
+  }
+  const int64_t response_bytes = cache.CountBytes() / kResponseCount;
+  int visit_count = 0;
+  cache.EraseOwners([&](const wire::SpanOwner& owner) {
+    ++visit_count;
+    return owner.principal() == "17";
+  });
+  EXPECT_LE(visit_count, kResponseCount + kBlockCount);
+  EXPECT_EQ(cache.CountBytes(), (kResponseCount - 1) * response_bytes);
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -15,6 +15,12 @@ namespace {
 constexpr int kDiskLimitPerMemoryBudget = 2;
 constexpr int kRenewalCountPerLifetime = 4;
 
+wire::SpanFileUse GetIndexedUse(const wire::SpanFileMetadata& metadata) {
+  wire::SpanFileUse use = metadata.last_use();
+  use.clear_unix_ms();
+  return use;
+}
+
 }  // namespace
 
 SpanFiles::Handle SpanFiles::KeepSpan(const wire::SpanIdentity& identity, int usable_end,
@@ -54,8 +60,8 @@ std::vector<wire::SpanIdentity> SpanFiles::OfferUsableSpans(const std::string& r
 }
 
 void SpanFiles::EraseUses(const std::function<bool(const wire::SpanFileUse&)>& is_erased) {
-  for (auto next = files_.begin(); next != files_.end();) {
-    auto& [name, file] = *next++;
+  for (const std::string& name : use_index_.FindNames(is_erased)) {
+    File& file = files_.at(name);
     if (!is_erased(file.metadata.last_use())) continue;
     file.is_erased = true;
     cache_.UnlistFile(name);
@@ -70,11 +76,19 @@ void SpanFiles::EraseCorruptFiles(const std::string& first_block_key) {
   }
 }
 
+void SpanFiles::AddFile(const std::string& name, File file) {
+  const auto [entry, is_new] = files_.try_emplace(name, std::move(file));
+  if (!is_new) return;
+  byte_count_ += entry->second.metadata.byte_count();
+  use_index_.AddName(GetIndexedUse(entry->second.metadata), name);
+}
+
 void SpanFiles::EraseFile(const std::string& name) {
   // `name` can be the entry's own key.
   const auto entry = files_.extract(name);
   if (!entry) return;
   byte_count_ -= entry.mapped().metadata.byte_count();
+  use_index_.RemoveName(GetIndexedUse(entry.mapped().metadata), entry.key());
   cache_.UnlistFile(entry.key());
   context_.core.outbox.span_file_commands.emplace_back(EraseSpanFile{entry.key()});
 }
@@ -87,8 +101,7 @@ void SpanFiles::HandleFoundFiles(const SpanFilesFound& found) {
     const std::chrono::milliseconds age(
         std::abs(context_.core.unix_ms - metadata.last_use().unix_ms()));
     const Instant time = context_.GetTime() - age;
-    files_[ComputeSpanName(metadata.identity())] = {metadata, time, time};
-    byte_count_ += metadata.byte_count();
+    AddFile(ComputeSpanName(metadata.identity()), {metadata, time, time});
   }
   RenewOrExpireFiles();
 }
@@ -146,7 +159,9 @@ void SpanFiles::RenewOrExpireFiles() {
       continue;
     }
     file.renewal_time = now;
+    use_index_.RemoveName(GetIndexedUse(file.metadata), name);
     *file.metadata.mutable_last_use() = BuildUse(handle->origin);
+    use_index_.AddName(GetIndexedUse(file.metadata), name);
     context_.core.outbox.span_file_commands.emplace_back(
         RenewSpanFile{name, file.metadata.last_use()});
   }
@@ -185,8 +200,7 @@ void SpanFiles::StartNextWrite() {
   if (!span || is_at_limit_) return;
 
   WriteSpanFile write = BuildWrite(*request, *span);
-  files_[write.name] = {write.metadata, now, now, span->is_erased};
-  byte_count_ += write.metadata.byte_count();
+  AddFile(write.name, {write.metadata, now, now, span->is_erased});
   written_byte_count_ += write.metadata.byte_count();
   unsynced_name_ = write.name;
   write_source_ = std::move(span);

@@ -46,7 +46,7 @@ class SpanFiles {
                                                    const std::string& block_keys);
 
   // Erases the files whose last use `is_erased` accepts. One that a handle keeps is erased with its
-  // last handle.
+  // last handle. If `is_erased` accepts a use, it must accept it at any earlier `unix_ms`.
   void EraseUses(const std::function<bool(const wire::SpanFileUse&)>& is_erased);
   void EraseCorruptFiles(const std::string& first_block_key);
   void EraseFile(const std::string& name);
@@ -66,6 +66,7 @@ class SpanFiles {
     bool is_erased = false;  // As in CachedSpan.
   };
 
+  void AddFile(const std::string& name, File file);
   Handle FindHandle(const std::string& name) const;
   wire::SpanFileUse BuildUse(const SpanOrigin& origin) const;
   void RenewOrExpireFiles();
@@ -80,6 +81,7 @@ class SpanFiles {
   bool has_disk_ = false;
   bool is_at_limit_ = false;
   std::map<std::string, File> files_;
+  OwnerIndex<wire::SpanFileUse> use_index_;  // Of each last use, without its `unix_ms`.
   std::multimap<std::string, std::weak_ptr<const Request>> handles_;  // By span name.
   std::optional<std::string> unsynced_name_;  // Of the file that is being written.
   // The write holds its chunks, so the cache must count them even if no session does any more.

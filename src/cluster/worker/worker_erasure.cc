@@ -66,7 +66,6 @@ void Worker::ApplyErasures(std::span<const wire::ContextErasure> new_erasures) {
   };
   cache_.EraseOwners(is_erased);
   files_.EraseUses(is_erased);
-  ReclaimMemory();
 }
 
 void Worker::ExpireUnstoredContexts(const std::function<bool(const std::string&)>& is_active) {

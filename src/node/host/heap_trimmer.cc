@@ -95,11 +95,9 @@ void HeapTrimmer::TrimIfDue(bool is_idle, Clock::time_point now) {
   if (!is_above_budget && now - last_busy_time_ < kIdleTimeout) return;
   const int64_t min_trim_bytes = is_above_budget ? kMinTrimBytes : min_trim_bytes_;
   if (resident_bytes - allocated_bytes_ < untrimmable_bytes_ + min_trim_bytes) return;
-  if (is_above_budget) {
-    ReleaseFreeBlocks(target_bytes);
-    measured_resident_bytes_ = ReadResidentBytes();
-    if (measured_resident_bytes_ <= resident_limit_bytes_) return;
-  }
+  ReleaseFreeBlocks(is_above_budget ? target_bytes : 0);
+  measured_resident_bytes_ = ReadResidentBytes();
+  if (is_above_budget && measured_resident_bytes_ <= resident_limit_bytes_) return;
   TrimHeap();
   measured_resident_bytes_ = ReadResidentBytes();
   // Other threads allocate and free during the trim, and an overestimate would prevent later trims.

@@ -1,0 +1,1 @@
+# Deletions stalled nodes with a full cache

@@ -67,6 +67,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A resumed flex response ran ahead of other work](resumed-flex-class.md)
 - [A flex request got `busy` at a node's quotas](flex-refused-at-quotas.md)
 - [Waiting flex files exceeded the memory bound](flex-files-exceeded-memory.md)
+- [Deletions stalled nodes with a full cache](deletions-stalled-full-caches.md)
 - [Concurrent uploads exceeded the memory bound](request-bodies-exceeded-memory.md)
 - [A request waited behind stalled uploads](request-behind-stalled-uploads.md)
 - [Calibration's encoder was outside the memory budget](scoring-encoder-outside-budget.md)

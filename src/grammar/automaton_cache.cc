@@ -1,8 +1,17 @@
 #include "grammar/automaton_cache.h"
 
 #include "base/crypto.h"
+#include "base/request_memory.h"
 
 namespace seqsplit {
+namespace {
+
+struct ReservedAutomaton {
+  RequestMemory::Reservation reservation;
+  GrammarAutomaton automaton;
+};
+
+}  // namespace
 
 AutomatonCache& AutomatonCache::GetProcessCache() {
   // Never destroyed, because a detached thread can still compile when the process exits.
@@ -17,7 +26,9 @@ std::shared_ptr<void> AutomatonCache::AcquireCompilationPermit(const std::string
            !compiling_principals_.contains(principal);
   });
   compiling_principals_.insert(principal);
-  return {this, [principal](AutomatonCache* cache) {
+  const RequestMemory::Reservation reservation =
+      RequestMemory::GetProcessMemory().ReserveBytes(kMaxCompilationBytes);
+  return {this, [principal, reservation](AutomatonCache* cache) {
             const std::scoped_lock release_lock(cache->mutex_);
             cache->compiling_principals_.erase(principal);
             cache->compilation_ended_.notify_all();
@@ -43,6 +54,9 @@ SharedAutomaton AutomatonCache::FindAutomaton(const Key& key) {
 Result<SharedAutomaton> AutomatonCache::StoreAutomaton(const Key& key, GrammarAutomaton automaton) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(automata_, [](const auto& entry) { return entry.second.expired(); });
+  RequestMemory& memory = RequestMemory::GetProcessMemory();
+  const auto byte_count = static_cast<int64_t>(automaton.CountBytes());
+  RequestMemory::Reservation reservation;
   if (automaton.CountBytes() > limits_.max_small_automaton_bytes) {
     size_t total_bytes = automaton.CountBytes();
     size_t principal_bytes = total_bytes;
@@ -58,8 +72,13 @@ Result<SharedAutomaton> AutomatonCache::StoreAutomaton(const Key& key, GrammarAu
                        "for one person",
                        limits_.max_total_bytes, limits_.max_principal_bytes);
     }
+    SEQSPLIT_ASSIGN_OR_RETURN(reservation, memory.TryReserveBytes(byte_count));
+  } else {
+    reservation = memory.ReserveBytes(byte_count);
   }
-  SharedAutomaton shared = std::make_shared<const GrammarAutomaton>(std::move(automaton));
+  const auto reserved =
+      std::make_shared<const ReservedAutomaton>(std::move(reservation), std::move(automaton));
+  SharedAutomaton shared(reserved, &reserved->automaton);
   automata_[key] = shared;
   return shared;
 }

@@ -13,6 +13,9 @@ namespace seqsplit {
 
 using SharedAutomaton = std::shared_ptr<const GrammarAutomaton>;
 
+// A schema whose trial takes more memory is refused.
+inline constexpr int64_t kMaxCompilationBytes = int64_t{96} << 20;
+
 // Bounds the memory of a process's grammars: it limits the concurrent compilations and the size of
 // the automata in use, and shares each among one person's sessions. Thread-safe.
 class AutomatonCache {

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/request_memory.h"
 #include "base/signals.h"
 #include "node/administration.h"
 #include "node/calibration/calibration_document_expiry.h"
@@ -50,6 +51,8 @@ using std::chrono::milliseconds;
 using std::chrono::steady_clock;
 
 constexpr milliseconds kHousekeepingInterval(200);
+// While sessions need their memory, embeddings last only for the retry of a refused request.
+constexpr std::chrono::seconds kMinEmbeddingLifetime(10);
 
 constexpr std::chrono::seconds kAddressCheckInterval(2);
 constexpr std::chrono::seconds kMemoryLimitCheckInterval(2);
@@ -162,6 +165,7 @@ class RunningNode final : public Node {
         LogSettingWarnings(settings_, *driver_->GetCore().GetSettings());
       }
       is_in_prefill_ = GetSelf().prefill_backlog.count() > 0;
+      UpdateExternalMemory();
       UpdateSpareResources();
       if (weight_monitor_.ShouldReloadWeights(GetModel().weights, driver_->GetMemoryStatus(),
                                               GetSelf())) {
@@ -252,16 +256,31 @@ class RunningNode final : public Node {
     if (const auto selector = selection_->GetLoadedSelector()) {
       model_server_->OfferEncoder(selector->GetEncoderFiles());
       selector->SetExpander(draft_model_->GetExpander());
+      if (embedding_bytes_ > unneeded_bytes_)
+        selection_->EraseIdleEmbeddings(kMinEmbeddingLifetime);
+      embedding_bytes_ = static_cast<int64_t>(selector->GetCachedByteCount());
     }
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
   }
 
   void UpdateDraftModel(const std::string& name) {
-    draft_model_->UpdateModel(name, GetSelf());
+    draft_model_->UpdateModel(name, CountDraftLimitBytes());
     model_server_->OfferDraftModel(name, draft_model_->GetFiles());
-    const int64_t budget_bytes = draft_model_->GetSessionBudgetBytes();
-    if (budget_bytes != GetSelf().memory_budget_bytes)
-      driver_->ApplyInput(MembershipInput(MemoryBudgetChanged{budget_bytes}));
+  }
+
+  int64_t CountDraftLimitBytes() const { return unneeded_bytes_ - embedding_bytes_; }
+
+  // Requests get the budget that no session needs, then embeddings, then the draft model.
+  void UpdateExternalMemory() {
+    RequestMemory& requests = RequestMemory::GetProcessMemory();
+    const ExternalMemory memory{.optional_bytes = draft_model_->GetMemoryBytes() + embedding_bytes_,
+                                .request_bytes = requests.CountBudgetBytes()};
+    if (std::exchange(external_memory_, memory) != memory) driver_->ApplyInput(memory);
+    unneeded_bytes_ = driver_->GetCore().CountUnneededBytes();
+    requests.SetBudgetLimit(memory.request_bytes + unneeded_bytes_);
+    draft_model_->UnloadIfAbove(CountDraftLimitBytes(), [this] {
+      if (const auto selector = selection_->GetLoadedSelector()) selector->SetExpander(nullptr);
+    });
   }
 
   void UpdateSpareResources() {
@@ -497,6 +516,9 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   std::optional<DraftModelLoader> draft_model_;
+  ExternalMemory external_memory_;  // As the core knows it.
+  int64_t unneeded_bytes_ = 0;      // NodeCore::CountUnneededBytes, as of the latest tick.
+  int64_t embedding_bytes_ = 0;
   std::unique_ptr<PerplexityCheck> perplexity_check_;
   std::optional<ModelRollout> model_rollout_;
   std::optional<ProtocolActivation> protocol_activation_;

@@ -97,7 +97,7 @@ def test_draft_model_takes_its_memory_from_a_budget_that_is_large_enough(
 
     failed = start_node("failed", draft_directory / "missing", 512, "failed")
     loaded = start_node("loaded", draft_directory, 512, "loaded")
-    assert failed["memory_budget_bytes"] - loaded["memory_budget_bytes"] == loaded["memory_bytes"]
+    assert failed["memory_budget_bytes"] == loaded["memory_budget_bytes"]
     small = start_node("small", draft_directory, 128, "insufficient_memory")
     assert small["memory_budget_bytes"] > small["memory_bytes"] > 0
 

@@ -1,9 +1,18 @@
 """Replies with many log probabilities are formatted while they are sent."""
 
+import contextlib
+
 import pytest
 from api_support import CHAT_PATH, build_chat_body, read_events
+from local_cluster import wait_until
 
-from api.test_request_memory import ALLOWANCE_BYTES, read_memory_bytes
+from api.test_request_memory import (
+    ALLOWANCE_BYTES,
+    create_keys,
+    read_memory_bytes,
+    read_status,
+    send_header,
+)
 
 TOKEN_COUNT = 600  # With 20 alternatives each, these exceed the 8,192 values of a buffered array.
 
@@ -20,6 +29,30 @@ def test_largest_unstreamed_reply_stays_within_the_allowance(start_cluster):
     context_bytes = choice_count * token_count << 10
     growth_bytes = read_memory_bytes(node, "VmHWM") - start_bytes - context_bytes
     assert growth_bytes < ALLOWANCE_BYTES
+
+
+def test_uploads_beside_log_probabilities_take_their_excess_from_the_budget(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node, keys = cluster.nodes[0], create_keys(cluster, 4)
+    choice_count, token_count = 16, 4096
+    start_bytes = read_memory_bytes(node, "VmRSS")
+    body = build_chat_body(token_count=token_count, n=choice_count, logprobs=True, top_logprobs=20)
+
+    def read_reserved_bytes():
+        return wait_until(node.get_members)[node.id]["memory_reserved_bytes"]
+
+    # The node holds the unread reply, and each upload that lacks its last byte.
+    with node.open_url(CHAT_PATH, body, timeout_s=900) as reply, contextlib.ExitStack() as stack:
+        assert reply.status == 200
+        for byte_count, request_count in ((4 << 20, 24), (128 << 10, 170)):
+            for index in range(request_count):
+                connection = send_header(stack, node, keys[index % len(keys)], byte_count)
+                assert read_status(connection) == 100
+                connection.sendall(b" " * (byte_count - 1))
+        wait_until(lambda: read_reserved_bytes() > 128 << 20)
+        budget_bytes = read_reserved_bytes() + (choice_count * token_count << 10)
+        assert read_memory_bytes(node, "VmHWM") - start_bytes <= budget_bytes + ALLOWANCE_BYTES
+    wait_until(lambda: read_reserved_bytes() == 0)
 
 
 @pytest.mark.parametrize("path", [CHAT_PATH, "/v1/completions"])

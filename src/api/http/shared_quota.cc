@@ -3,6 +3,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "base/request_memory.h"
+
 namespace seqsplit {
 namespace {
 
@@ -36,9 +38,15 @@ ApiResult<SharedQuota::Permit> SharedQuota::TryAcquirePermit(const std::string& 
                      "This node has reached its limit of {} {}, or of {} for one person.",
                      total_limit_, unit_name_, principal_limit_);
   }
+  RequestMemory& memory = RequestMemory::GetProcessMemory();
+  const auto byte_count = static_cast<int64_t>(amount * memory_.unit_bytes);
+  const Result<RequestMemory::Reservation> reservation = byte_count == 0 || memory_.ignores_limit
+                                                             ? memory.ReserveBytes(byte_count)
+                                                             : memory.TryReserveBytes(byte_count);
+  if (!reservation) return std::unexpected(reservation.error());
   total_amount_ += amount;
   principal_amount += amount;
-  return Permit(&principal_amount, [this, amount](size_t* held_amount) {
+  return Permit(&principal_amount, [this, amount, held_memory = *reservation](size_t* held_amount) {
     const std::scoped_lock release_lock(mutex_);
     total_amount_ -= amount;
     *held_amount -= amount;

@@ -17,6 +17,7 @@
 #include "api/requests/structure_request.h"
 #include "base/child_process.h"
 #include "base/crypto.h"
+#include "grammar/automaton_cache.h"
 #include "grammar/grammar_matcher.h"
 
 namespace seqsplit {
@@ -30,7 +31,7 @@ constexpr size_t kMaxCachedTrialCount = 4096;
 constexpr int kMaxCpuSeconds = 10;
 constexpr std::chrono::seconds kTrialTimeout(60);
 // A node runs two compilations at a time, outside its memory budget.
-constexpr size_t kMaxMemoryBytes = size_t{96} << 20;
+constexpr size_t kMaxMemoryBytes = kMaxCompilationBytes;
 // Less than a thread of the node has, so that what passes here cannot overflow its stack.
 constexpr size_t kMaxStackBytes = size_t{1} << 20;
 constexpr int kSampledByteCount = 512;

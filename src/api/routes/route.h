@@ -28,12 +28,13 @@ namespace seqsplit {
 // The limit of connections bounds the sum of these.
 inline constexpr size_t kMaxUncountedBodyBytes = size_t{8} << 10;
 inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
-// With the tokenizer's and the parser's buffers, this fits the 256 MB beside the memory budget.
+// With the quota of small bodies, this is RequestMemory::kAllowanceBytes.
 inline constexpr size_t kMaxLargeBodyMemoryBytes = size_t{104} << 20;
 // Counts each possible token of each choice, and each of its alternatives.
 inline constexpr size_t kMaxRequestLogprobCount = 1'400'000;
 // A read also holds the record, and a Responses stream's four end events.
 inline constexpr size_t kMaxReadLogprobCount = 350'000;
+inline constexpr size_t kLogprobBytes = 112;  // Measured on a gateway that also generates them.
 
 // What the routes of one server share. It outlives every request.
 struct ApiServices {
@@ -50,18 +51,31 @@ struct ApiServices {
   ConversationTimes conversation_times;
   SchemaTrials schema_trials{settings.schema_trial_command};
   // These two count each body until its prompt is tokenized, and the text of its files.
-  SharedQuota large_body_memory_quota{"bytes of large request bodies", kMaxLargeBodyMemoryBytes,
-                                      size_t{96} << 20, /*reserved_amount=*/size_t{8} << 20};
-  SharedQuota small_body_memory_quota{"bytes of small request bodies", size_t{24} << 20,
-                                      size_t{12} << 20, /*reserved_amount=*/size_t{2} << 20};
+  SharedQuota large_body_memory_quota{"bytes of large request bodies",
+                                      kMaxLargeBodyMemoryBytes,
+                                      size_t{96} << 20,
+                                      /*reserved_amount=*/size_t{8} << 20,
+                                      {.unit_bytes = 1}};
+  SharedQuota small_body_memory_quota{"bytes of small request bodies",
+                                      size_t{24} << 20,
+                                      size_t{12} << 20,
+                                      /*reserved_amount=*/size_t{2} << 20,
+                                      {.unit_bytes = 1, .ignores_limit = true}};
   // A large body also counts in one of body_quota and flex_file_quota.
   SharedQuota body_quota{"bytes of large request bodies", kMaxLargeBodyMemoryBytes,
                          size_t{64} << 20, /*reserved_amount=*/size_t{8} << 20};
   SharedQuota conversion_quota{"open file conversions", 4, 3};
-  SharedQuota logprob_quota{"log probabilities of large requests", kMaxRequestLogprobCount,
-                            kMaxRequestLogprobCount};
-  SharedQuota logprob_read_quota{"log probabilities of stored answers", kMaxReadLogprobCount,
-                                 kMaxReadLogprobCount};
+  SharedQuota logprob_quota{"log probabilities of large requests",
+                            kMaxRequestLogprobCount,
+                            kMaxRequestLogprobCount,
+                            /*reserved_amount=*/0,
+                            {.unit_bytes = kLogprobBytes}};
+  SharedQuota logprob_read_quota{
+      "log probabilities of stored answers",
+      kMaxReadLogprobCount,
+      kMaxReadLogprobCount,
+      /*reserved_amount=*/0,
+      {.unit_bytes = kLogprobBytes * kMaxRequestLogprobCount / kMaxReadLogprobCount}};
   SharedQuota flex_quota{"open flex requests", 256, 64};
   OverflowBodyQuota overflow_body_quota;
   // These two keep waiting flex requests from using up body_quota and conversion_quota.

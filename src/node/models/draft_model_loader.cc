@@ -17,6 +17,9 @@ using std::chrono::steady_clock;
 constexpr std::chrono::minutes kRetryInterval(1);
 // The draft model may take the budget divided by this.
 constexpr int kBudgetDivisor = 3;
+// A load must leave the budget divided by this free, so that the next prefill does not undo it.
+constexpr int kHeadroomDivisor = 6;
+constexpr std::chrono::seconds kReloadDelay(10);
 // The tokenizer, and the expander's cached prefix and buffers.
 constexpr int64_t kRuntimeBytes = int64_t{64} << 20;
 
@@ -78,7 +81,22 @@ bool DraftModelLoader::FitsBudget() const {
   return attempt_.located.memory_bytes <= budget_bytes_ / kBudgetDivisor;
 }
 
-void DraftModelLoader::UpdateModel(const std::string& name_in_table, const NodeView& self) {
+void DraftModelLoader::UnloadIfAbove(int64_t free_bytes,
+                                     const std::function<void()>& release_references) {
+  if (!attempt_.expander || attempt_.reserved_bytes <= free_bytes) return;
+  spdlog::info("the draft model is unloaded: sessions need its {} MB of the memory budget",
+               attempt_.reserved_bytes >> 20);
+  release_references();
+  // Unmapping the weights takes tens of milliseconds.
+  pending_unload_ = std::async(
+      std::launch::async,
+      [expander = std::exchange(attempt_.expander, nullptr)]() mutable { expander = nullptr; });
+  attempt_.reserved_bytes = 0;
+  attempt_.awaits_memory = true;
+  attempt_.start_time = steady_clock::now() + kReloadDelay;
+}
+
+void DraftModelLoader::UpdateModel(const std::string& name_in_table, int64_t free_bytes) {
   const std::string name = SelectDraftModelName(settings_.draft_model, name_in_table);
   if (name != attempt_.name) attempt_.stop_source.request_stop();
   if (!CollectResult(attempt_.pending_files, attempt_.located) ||
@@ -90,8 +108,10 @@ void DraftModelLoader::UpdateModel(const std::string& name_in_table, const NodeV
   if (attempt_.located.location.empty()) {
     attempt_.pending_files = std::async(std::launch::async, &DraftModelLoader::LocateFiles, this,
                                         name, attempt_.stop_source.get_token());
-  } else if (FitsBudget() &&
-             self.memory_reserved_bytes + attempt_.located.memory_bytes <= budget_bytes_) {
+  } else if (FitsBudget()) {
+    attempt_.awaits_memory =
+        attempt_.located.memory_bytes + budget_bytes_ / kHeadroomDivisor > free_bytes;
+    if (attempt_.awaits_memory) return;
     attempt_.reserved_bytes = attempt_.located.memory_bytes;
     spdlog::info("the draft model {} takes {} MB of the memory budget", name,
                  attempt_.reserved_bytes >> 20);
@@ -106,10 +126,11 @@ nlohmann::json DraftModelLoader::DescribeModel() const {
   if (attempt_.name.empty()) return nullptr;
   const bool has_failed = !attempt_.expander && FitsBudget() && !attempt_.previous_failure.empty();
   nlohmann::json fields = {{"name", attempt_.name},
-                           {"state", attempt_.expander ? "loaded"
-                                     : has_failed      ? "failed"
-                                     : FitsBudget()    ? "loading"
-                                                       : "insufficient_memory"},
+                           {"state", attempt_.expander        ? "loaded"
+                                     : has_failed             ? "failed"
+                                     : attempt_.awaits_memory ? "unloaded"
+                                     : FitsBudget()           ? "loading"
+                                                              : "insufficient_memory"},
                            {"memory_bytes", attempt_.located.memory_bytes}};
   if (has_failed) fields["failure"] = attempt_.previous_failure;
   return fields;

@@ -4,7 +4,6 @@
 #include <future>
 #include <nlohmann/json_fwd.hpp>
 
-#include "cluster/view.h"
 #include "node/node_settings.h"
 #include "node/peers/peer_client.h"
 #include "selection/request_expander.h"
@@ -12,11 +11,12 @@
 namespace seqsplit {
 
 // Keeps the draft model that the calibration table or NodeSettings::draft_model names. It finds the
-// files as OpenAuxiliaryModel does, and loads them in the background once their memory is taken
-// from the node's budget. A failure is retried each minute. Used on the event loop's thread only.
+// files as OpenAuxiliaryModel does, and loads them in the background once their memory is free. It
+// is ExternalMemory::optional_bytes. A failure is retried each minute. Used on the event loop's
+// thread only.
 class DraftModelLoader {
  public:
-  // `budget_bytes` is the node's session memory without a draft model. The other arguments must
+  // `budget_bytes` is the node's session memory. The other arguments must
   // outlive this object.
   DraftModelLoader(boost::asio::io_context& event_loop, PeerNetwork& network,
                    const NodeSettings& settings, int64_t budget_bytes)
@@ -24,11 +24,15 @@ class DraftModelLoader {
   // Interrupts a copy or a download, and waits for a conversion of the weights.
   ~DraftModelLoader() { attempt_.stop_source.request_stop(); }
 
-  // Call it periodically; it does not block. `self` is this node.
-  void UpdateModel(const std::string& name_in_table, const NodeView& self);
+  // Call it periodically; it does not block. `free_bytes` is the memory that the model may take.
+  void UpdateModel(const std::string& name_in_table, int64_t free_bytes);
 
-  // Returns the budget that the draft model leaves to sessions.
-  int64_t GetSessionBudgetBytes() const { return budget_bytes_ - attempt_.reserved_bytes; }
+  // Releases a loaded model that takes more than `free_bytes`. It first calls `release_references`,
+  // which must drop the results of GetExpander.
+  void UnloadIfAbove(int64_t free_bytes, const std::function<void()>& release_references);
+
+  // Returns the memory of a model that is loaded or loading.
+  int64_t GetMemoryBytes() const { return attempt_.reserved_bytes; }
 
   // Null until the model is loaded. RequestExpander::GetModel shares the weights.
   std::shared_ptr<RequestExpander> GetExpander() const { return attempt_.expander; }
@@ -51,6 +55,7 @@ class DraftModelLoader {
     std::future<Result<LocatedFiles>> pending_files;
     LocatedFiles located;
     int64_t reserved_bytes = 0;
+    bool awaits_memory = false;
     std::future<Result<std::shared_ptr<RequestExpander>>> pending_model;
     std::shared_ptr<RequestExpander> expander;
     std::string previous_failure;
@@ -67,6 +72,7 @@ class DraftModelLoader {
   const NodeSettings& settings_;
   const int64_t budget_bytes_;
   Attempt attempt_;
+  std::future<void> pending_unload_;
 };
 
 }  // namespace seqsplit

@@ -1,0 +1,1 @@
+# One memory bound for requests, embeddings and the draft model

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "cli/command.h"
 #include "cli/model_options.h"
+#include "engine/decode_work.h"
 #include "engine/plan_runner.h"
 #include "engine/sampling.h"
 #include "kernels/hardware_limits.h"
@@ -68,24 +69,6 @@ Result<std::vector<TokenId>> BuildPrompt(const BenchOptions& options, const Mode
   return prompt;
 }
 
-// Returns the matrices that one row reads in the layer.
-std::vector<PackedShape> ListUsedMatrices(const Model& model, int index) {
-  const LayerWeights& layer = model.weights.layers[index];
-  // The layer's part of per_layer_projection has the shape of per_layer_gate.
-  std::vector<PackedShape> shapes = {layer.qkv.shape,
-                                     layer.attention_output.shape,
-                                     layer.router.shape,
-                                     layer.per_layer_gate.shape,
-                                     layer.per_layer_gate.shape,
-                                     layer.per_layer_output.shape};
-  std::vector experts(model.config.shape.GetLayer(index).active_expert_count,
-                      layer.experts.front());
-  experts.push_back(layer.shared_expert);
-  for (const auto& [gate, up, down] : experts)
-    shapes.insert(shapes.end(), {gate.shape, up.shape, down.shape});
-  return shapes;
-}
-
 // Fills in the work. A prefill ends with the projections of the last layer that has keys and
 // values, except for one token. Attention counts every visible pair, including those in skipped
 // blocks.
@@ -95,26 +78,19 @@ void CountWork(const Model& model, const BenchOptions& options, BenchReport& rep
   const double mean_context_length = token_count + options.answer_token_count / 2.0;
   const int last_prefill_layer = shape.layer_count - 1;
   double weight_count = 1.0 * shape.GetQkvSize(last_prefill_layer) * shape.hidden_size;
-  double token_byte_count = model.weights.output_head.shape.GetByteCount();
-  for (int layer = 0; layer < shape.GetTotalLayerCount(); ++layer) {
-    for (const PackedShape& matrix : ListUsedMatrices(model, layer)) {
-      token_byte_count += matrix.GetByteCount();
-      if (layer < last_prefill_layer)
-        weight_count += 1.0 * matrix.output_count * matrix.input_count;
-    }
+  for (int layer = 0; layer < last_prefill_layer; ++layer) {
+    for (const PackedShape& matrix : ListUsedMatrices(model, layer))
+      weight_count += 1.0 * matrix.output_count * matrix.input_count;
     const double window =
         shape.GetLayer(layer).has_window ? shape.window_token_count : shape.max_position_count;
-    token_byte_count += std::min(mean_context_length, window) / kBlockTokenCount *
-                        shape.GetKvHeadCount(layer) *
-                        KvBlock::GetByteCount(shape.GetHeadSize(layer));
-    if (layer >= last_prefill_layer) continue;
     const double row_count = std::min(token_count, window);
     const double pair_count = row_count * (token_count - (row_count - 1) / 2);
     report.attention.work += 4 * pair_count * shape.GetQuerySize(layer);
   }
   report.linear.work = 2 * token_count * weight_count;
   report.prefill.work = report.linear.work + report.attention.work;
-  report.decode.work = token_byte_count * options.answer_token_count;
+  report.decode.work =
+      CountDecodeWork(model, mean_context_length).byte_count * options.answer_token_count;
 }
 
 // A host's speed can change within seconds, so the limits are sampled between layers and between

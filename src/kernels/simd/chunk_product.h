@@ -61,6 +61,12 @@ struct ChunkProduct : ChunkOperands {
         short_sums.MultiplyRows(*this, first_row, end_row - first_row);
         if (writer != nullptr) writer->WriteRows(first_row, end_row);
       }
+    } else if constexpr (kHasFewRows) {
+      // Each tile prefetches the same number of bytes, so equal heights give an even rate.
+      for (int count = DivideRoundingUp(row_count - first_row, kTileRowCount); count > 0; --count) {
+        const int end_row = first_row + DivideRoundingUp(row_count - first_row, count);
+        ForEachRowTile(*this, std::exchange(first_row, end_row), end_row);
+      }
     } else {
       ForEachRowTile(*this, first_row, row_count);
     }

@@ -36,6 +36,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/integer_math.h"
 #include "kernels/aligned_buffer.h"
 #include "kernels/kernel_table.h"
 #include "kernels/prefetch.h"

@@ -52,6 +52,15 @@ template <int kPrefetchCount>
 struct ChunkProduct : ChunkOperands {
   static constexpr bool kHasFewRows = kPrefetchCount != 1;
 
+  struct LastTile {
+    template <int kRowCount>
+    SEQSPLIT_INLINE void Multiply(int first_row) {
+      product.template Multiply<kRowCount, InterleavedWork::kNone, /*kSumsWords=*/true>(first_row);
+    }
+
+    ChunkProduct& product;
+  };
+
   SEQSPLIT_INLINE void MultiplyRows(int first_row, int row_count) {
     if constexpr (kSumsIn16Bits) {
       const ShortSums<kSumsIn16Bits> short_sums(*this, row_count);
@@ -63,21 +72,24 @@ struct ChunkProduct : ChunkOperands {
       }
     } else if constexpr (kHasFewRows) {
       // Each tile prefetches the same number of bytes, so equal heights give an even rate.
-      for (int count = DivideRoundingUp(row_count - first_row, kTileRowCount); count > 0; --count) {
+      for (int count = DivideRoundingUp(row_count - first_row, kTileRowCount); count > 1; --count) {
         const int end_row = first_row + DivideRoundingUp(row_count - first_row, count);
         ForEachRowTile(*this, std::exchange(first_row, end_row), end_row);
       }
+      LastTile last_tile{*this};
+      ForEachRowTile(last_tile, first_row, row_count);
     } else {
       ForEachRowTile(*this, first_row, row_count);
     }
   }
 
-  template <int kRowCount, InterleavedWork kWork = InterleavedWork::kNone>
+  // The last tile sums the weights' words on the way, if it is partial or one of few.
+  template <int kRowCount, InterleavedWork kWork = InterleavedWork::kNone,
+            bool kSumsWords = !kHasFewRows && (kRowCount < kTileRowCount) &&
+                              kWork != InterleavedWork::kMultiply>
   [[gnu::noinline]] void Multiply(int first_row) {
     if (writer != nullptr) writer->PrefetchRows(first_row, first_row + kRowCount);
     constexpr bool kHasSecondTile = kWork == InterleavedWork::kMultiply;
-    // A partial tile is the last one, and has the registers to sum the weights' words on the way.
-    constexpr bool kSumsWords = kRowCount < kTileRowCount && !kHasSecondTile;
     Words weight_words = {};
     const int8_t* next_rows = segments + (first_row + kRowCount) * kSegmentCodeCount;
     const std::byte* interleaved_line = interleaved_bytes;

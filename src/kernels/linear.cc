@@ -10,7 +10,7 @@
 namespace seqsplit {
 namespace {
 
-constexpr int kQuantizeTaskRowCount = 8;
+constexpr int kMaxQuantizeTaskRowCount = 8;
 // A task takes at most this fraction of a thread's share of the remaining work.
 constexpr int kTaskShareDivisor = 8;
 // Fewer rows would wait for the weights.
@@ -140,11 +140,13 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
   codes_.Reset(DivideRoundingUp(input.column_count, kSegmentCodeCount) * segment_stride);
   scales_.Reset(input.row_count);
   codes_view_ = {codes_.data(), input.row_count, kernels.segment_byte_count, segment_stride};
-  pool.ParallelFor(DivideRoundingUp(input.row_count, kQuantizeTaskRowCount), [&](int index) {
+  const int task_row_count =
+      std::clamp(input.row_count / pool.GetThreadCount(), 1, kMaxQuantizeTaskRowCount);
+  pool.ParallelFor(DivideRoundingUp(input.row_count, task_row_count), [&](int index) {
     thread_local AlignedBuffer<float> scratch;
     scratch.Reset(input.column_count);
-    const int end_row = std::min(input.row_count, (index + 1) * kQuantizeTaskRowCount);
-    for (int row = index * kQuantizeTaskRowCount; row < end_row; ++row) {
+    const int end_row = std::min(input.row_count, (index + 1) * task_row_count);
+    for (int row = index * task_row_count; row < end_row; ++row) {
       const float* next_values = input.GetRow(std::min(row + 1, input.row_count - 1)).data();
       scales_[row] = kernels.quantize_activations(input.GetRow(row), next_values, options,
                                                   scratch.data(), codes_view_.SliceRows(row, 1));

@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxQuantizeTaskRowCount = 8;
 // A task takes at most this fraction of a thread's share of the remaining work.
 constexpr int kTaskShareDivisor = 8;
+// With few rows, each task starts by waiting for its weights, so fewer tasks are faster.
+constexpr int kFewRowTaskShareDivisor = 2;
 // Fewer rows would wait for the weights.
 constexpr int kMinSplitRowCount = 48;
 // A multiple of the tile heights.
@@ -41,6 +43,8 @@ std::vector<TaskRange> ListTasks(const ThreadPool& pool, int row_count, int pane
   // The background task's thread takes the last tasks, and must return to its own work soon.
   const int split_panel_count =
       thread_count - 1 + (is_interleaving ? block_count * panel_count / thread_count : 0);
+  const int share_divisor =
+      row_count < kMinSplitRowCount ? kFewRowTaskShareDivisor : kTaskShareDivisor;
   std::vector<TaskRange> tasks;
   for (int block = 0; block < block_count; ++block) {
     const int first_row = FindRowBoundary(row_count, block, block_count);
@@ -49,9 +53,9 @@ std::vector<TaskRange> ListTasks(const ThreadPool& pool, int row_count, int pane
       const int remaining_count = (block_count - block) * panel_count - panel;
       const bool is_split = remaining_count <= split_panel_count;
       const int task_panel_count =
-          is_split ? 1
-                   : std::clamp(remaining_count / (kTaskShareDivisor * thread_count), 1,
-                                max_panel_count);
+          is_split
+              ? 1
+              : std::clamp(remaining_count / (share_divisor * thread_count), 1, max_panel_count);
       const int part_count = is_split ? std::max(1, block_row_count / kMinSplitRowCount) : 1;
       for (int part = 0; part < part_count; ++part) {
         tasks.push_back({first_row + FindRowBoundary(block_row_count, part, part_count),

@@ -10,6 +10,8 @@ namespace {
 
 // A short sequence is cut into tiles of this many queries, so that every thread gets some.
 constexpr int kSmallTileQueryCount = 48;
+// Each tile reads all blocks, which limits the rows of a speculative step.
+constexpr int kMaxUndividedQueryCount = 80;
 
 }  // namespace
 
@@ -17,7 +19,8 @@ void AttentionBatch::AddQueries(const KvCache& cache, int kv_head, int first_pos
                                 MatrixView<float> queries) {
   has_only_single_rows_ &= queries.row_count <= 1;
   const int group_size = queries.column_count / runtime_.shape.GetHeadSize(layer_);
-  const bool is_short = queries.row_count < kBlockTokenCount * runtime_.pool.GetThreadCount();
+  const bool is_short = queries.row_count * group_size > kMaxUndividedQueryCount &&
+                        queries.row_count < kBlockTokenCount * runtime_.pool.GetThreadCount();
   const int max_row_count =
       is_short ? std::max(1, kSmallTileQueryCount / group_size) : kBlockTokenCount;
   const int context_row_count = cache.CountContextBlocks(kv_layer_, kv_head) * kBlockTokenCount;

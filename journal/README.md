@@ -19,6 +19,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Kernels and numerics
 
 - [Linear kernels](linear-kernels.md)
+- [Decode steps of 8 to 16 rows](steps-of-several-rows.md)
 - [Int8 attention](int8-attention.md)
 - [Bounding the total that a query skips](bounded-block-skipping.md)
 - [Channel scales for the linear layers](channel-scales.md)

@@ -164,7 +164,7 @@ std::vector<RoutingExample> ListLineExamples() {
         add_example(line, labels);
       }
     }
-    for (const char* group : {"opening", "remark", "fact"}) {
+    for (const char* group : {"opening", "introduction", "remark", "fact"}) {
       for (const auto line : texts.GetGroup(group))
         add_example(line, {{kDocumentHead, false}, {kRequestHead, false}});
     }

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "engine/pause_budget.h"
 #include "engine/task_scheduler.h"
 
 namespace seqsplit {
@@ -48,9 +49,26 @@ class Executor::Loop {
     wakeup_.notify_one();
   }
 
+  void ChangePauseCount(int difference) {
+    {
+      const std::lock_guard lock(mutex_);
+      pause_count_ += difference;
+      has_commands_ = has_urgent_commands_ = true;
+    }
+    wakeup_.notify_one();
+  }
+
   Status GetMemoryStatus() const { return scheduler_.GetMemoryStatus(); }
 
  private:
+  void WaitForPauseEnd(std::unique_lock<std::mutex>& lock) {
+    const auto start_time = PauseBudget::Clock::now();
+    const auto max_duration = pause_budget_.GetAvailableTime(start_time);
+    if (max_duration.count() == 0) return;
+    wakeup_.wait_for(lock, max_duration, [this] { return pause_count_ == 0 || is_stopping_; });
+    pause_budget_.RecordPause(start_time, PauseBudget::Clock::now());
+  }
+
   void Run() {
     std::vector<ExecutorCommand> commands;
     while (true) {
@@ -61,6 +79,7 @@ class Executor::Loop {
         const auto wake_time =
             std::min(scheduler_.GetWakeTime(), ExecutorClock::now() + std::chrono::hours(1));
         wakeup_.wait_until(lock, wake_time, [this] { return has_commands_.load(); });
+        if (pause_count_ > 0) WaitForPauseEnd(lock);
         if (is_stopping_) return;
         commands.swap(commands_);
         has_commands_ = has_urgent_commands_ = false;
@@ -75,6 +94,8 @@ class Executor::Loop {
   // Written under mutex_.
   std::vector<ExecutorCommand> commands_;
   bool is_stopping_ = false;
+  int pause_count_ = 0;
+  PauseBudget pause_budget_;
   std::atomic<bool> has_commands_ = false;
   std::atomic<bool> has_urgent_commands_ = false;
 
@@ -90,6 +111,11 @@ Executor::Executor(const Model& model, int thread_count, EventCallback on_event,
 Executor::~Executor() = default;
 
 Status Executor::GetMemoryStatus() const { return loop_->GetMemoryStatus(); }
+
+std::shared_ptr<void> Executor::AcquirePause() {
+  loop_->ChangePauseCount(1);
+  return {loop_.get(), [](Loop* loop) { loop->ChangePauseCount(-1); }};
+}
 
 void Executor::Submit(ExecutorCommand command) { loop_->Submit(std::move(command)); }
 

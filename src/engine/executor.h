@@ -35,6 +35,10 @@ class Executor {
   // submits only tasks that it has reserved memory for, and their chunks.
   void Submit(ExecutorCommand command);
 
+  // Leaves the CPUs to a passage selection until the result is destroyed, within the limits of a
+  // PauseBudget. The executor must outlive the result. Thread-safe, and never waits.
+  std::shared_ptr<void> AcquirePause();
+
   // Fails with kDataCorrupt once weights or cached rows have failed a checksum. From then on every
   // task ends with that error, and no chunk or token is emitted. Thread-safe.
   Status GetMemoryStatus() const;

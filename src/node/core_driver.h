@@ -52,6 +52,7 @@ class CoreDriver {
   const NodeCore& GetCore() const { return core_; }
   const ClusterView& GetView() const { return core_.GetMembership().GetView(); }
   Status GetMemoryStatus() const { return executor_.GetMemoryStatus(); }
+  Executor& GetExecutor() { return executor_; }
   CallTable& GetCallTable() { return calls_; }
 
  private:

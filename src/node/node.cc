@@ -109,10 +109,12 @@ class RunningNode final : public Node {
     core_settings.membership.peer_address = network_->GetTransport().GetAdvertisedAddress();
     spdlog::info("node {} of machine {} runs {} and listens for peers at {}", settings_.node_id,
                  settings_.machine_id, GetModelName(), core_settings.membership.peer_address);
-    router_ = std::make_shared<RequestRouter>(assets_.model, settings_.thread_count);
+    router_ =
+        std::make_shared<RequestRouter>(assets_.model, settings_.thread_count, GetTaskDispatcher());
     selection_ = std::make_shared<SelectionService>(
-        BuildSelectorLoader(event_loop_, *network_, settings_,
-                            [this](const auto& job) { embedding_exchange_->DistributeJob(job); }),
+        BuildSelectorLoader(
+            event_loop_, *network_, settings_,
+            [this](const auto& job) { return embedding_exchange_->DistributeJob(job); }),
         router_);
     driver_ = std::make_unique<CoreDriver>(
         CoreDriver::Dependencies{event_loop_, settings_, *assets_.model, *network_, *state_file_,
@@ -127,8 +129,12 @@ class RunningNode final : public Node {
     surveyor_ = std::make_unique<ZoneSurveyor>(
         event_loop_.get_executor(), *network_, driver_->GetView(), *prober_,
         [this](ZonesAssigned zones) { driver_->ApplyInput(MembershipInput(std::move(zones))); });
-    embedding_exchange_ = std::make_unique<EmbeddingExchange>(event_loop_, *network_,
-                                                              driver_->GetView(), *selection_);
+    model_tasks_ = std::make_unique<ModelTaskExchange>(event_loop_, *network_, driver_->GetView(),
+                                                       GetModel().config.shape, *selection_,
+                                                       driver_->GetExecutor());
+    embedding_exchange_ =
+        std::make_unique<EmbeddingExchange>(event_loop_, *network_, driver_->GetView(), *selection_,
+                                            driver_->GetExecutor(), *model_tasks_);
     const auto is_admitted = std::bind_front(&NodeCore::IsAdmitted, &driver_->GetCore());
     certificates_ =
         std::make_unique<CertificateExchange>(event_loop_, *network_, settings_, is_admitted,
@@ -255,12 +261,18 @@ class RunningNode final : public Node {
     }
     if (const auto selector = selection_->GetLoadedSelector()) {
       model_server_->OfferEncoder(selector->GetEncoderFiles());
-      selector->SetExpander(draft_model_->GetExpander());
+      selector->SetExpander(draft_model_->GetExpander(), GetTaskDispatcher());
       if (embedding_bytes_ > unneeded_bytes_)
         selection_->EraseIdleEmbeddings(kMinEmbeddingLifetime);
       embedding_bytes_ = static_cast<int64_t>(selector->GetCachedByteCount());
     }
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
+  }
+
+  ModelTaskDispatcher GetTaskDispatcher() {
+    return [this](const ModelTask& task, const auto& run_locally) {
+      return model_tasks_->DispatchTask(task, run_locally);
+    };
   }
 
   void UpdateDraftModel(const std::string& name) {
@@ -511,6 +523,7 @@ class RunningNode final : public Node {
   std::unique_ptr<CoreDriver> driver_;
   std::unique_ptr<LinkProber> prober_;
   std::unique_ptr<ZoneSurveyor> surveyor_;
+  std::unique_ptr<ModelTaskExchange> model_tasks_;
   std::unique_ptr<EmbeddingExchange> embedding_exchange_;
   std::unique_ptr<PeerClient> client_;
   std::unique_ptr<ModelUpdater> model_updater_;

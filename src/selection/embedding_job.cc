@@ -35,7 +35,7 @@ PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder
                                 std::span<const std::string> texts,
                                 const EmbeddingDistributor& distribute_job) {
   const auto job = std::make_shared<EmbeddingJob>(texts, encoder.GetHiddenSize());
-  if (distribute_job) distribute_job(job);
+  const std::shared_ptr<void> guard = distribute_job ? distribute_job(job) : nullptr;
   return job->CompleteEmbeddings(pool, encoder);
 }
 

@@ -36,8 +36,10 @@ class EmbeddingJob {
   PassageEmbeddings embeddings_;
 };
 
-// Asks other machines to contribute to a job, and returns at once.
-using EmbeddingDistributor = std::function<void(const std::shared_ptr<EmbeddingJob>& job)>;
+// Asks other machines to contribute to a job, and returns at once. The result is held until the job
+// is complete.
+using EmbeddingDistributor =
+    std::function<std::shared_ptr<void>(const std::shared_ptr<EmbeddingJob>& job)>;
 
 PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder,
                                 std::span<const std::string> texts,

@@ -76,6 +76,13 @@ RoutingOptions SelectionService::BuildRoutingOptions(
   return router_ ? router_->BuildRoutingOptions(probe, embedding_scope) : RoutingOptions();
 }
 
+ModelTaskResult SelectionService::RunPeerTask(const ModelTask& task) {
+  if (task.kind != ModelTaskKind::kExpansion)
+    return router_ ? router_->RunPeerTask(task) : std::nullopt;
+  const std::shared_ptr<Selector> selector = GetLoadedSelector();
+  return selector ? selector->RunPeerTask(task) : std::nullopt;
+}
+
 void SelectionService::EraseScope(const std::string& embedding_scope) {
   if (const auto selector = selector_.value_or(nullptr)) selector->EraseScope(embedding_scope);
   if (router_) router_->EraseScope(embedding_scope);

@@ -48,6 +48,9 @@ class SelectionService {
   RoutingOptions BuildRoutingOptions(const std::shared_ptr<const RoutingProbe>& probe,
                                      const std::string& embedding_scope);
 
+  // Runs another machine's task, and caches nothing. Fails unless this node has its `model_id`.
+  ModelTaskResult RunPeerTask(const ModelTask& task);
+
   // Call it after embedding or classifying a text of `principal` in `embedding_scope`.
   // It erases the scope if the principal is purged, or has had an erasure since `request_time`.
   void NoteScopeUse(const std::string& principal, const std::string& embedding_scope,

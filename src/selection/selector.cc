@@ -53,6 +53,21 @@ Selectability DecideSelectability(const DecodedPrompt& prompt, std::span<const U
              : Selectability::kSelectable;
 }
 
+struct ExpansionModel {
+  std::shared_ptr<RequestExpander> expander;
+  ModelTaskDispatcher dispatch_task;
+
+  const std::string& GetModelId() const { return expander->GetModel()->config.shape.model_hash; }
+
+  ModelTaskResult RunTask(const ModelTask& task) const {
+    if (task.model_id != GetModelId() || task.texts.size() != 1) return std::nullopt;
+    Result<ClauseHeadings> headings = expander->ExpandRequest(task.texts.front());
+    if (headings) return *std::move(headings);
+    spdlog::warn("a request was not expanded: {}", headings.error().message);
+    return std::nullopt;
+  }
+};
+
 }  // namespace
 
 struct Selector::State {
@@ -75,15 +90,21 @@ struct Selector::State {
                                });
   }
 
+  void EmbedTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
+                  const std::string& cache_scope) {
+    if (const auto documents = SplitDocuments(prompt, turns))
+      GetEmbeddings(cache_scope, *documents);
+  }
+
   // Unless `is_recent`, these two return only a cached result.
   ClauseHeadings ExpandRequest(const std::string& cache_scope, const std::string& request,
                                bool is_recent) {
-    const std::shared_ptr<RequestExpander> current_expander = expander.load();
-    if (!current_expander) return {};
+    const std::shared_ptr<const ExpansionModel> model = expansion_model.load();
+    if (!model) return {};
     const std::function expand_request = [&] {
-      const auto expansion = current_expander->ExpandRequest(request);
-      if (!expansion) spdlog::warn("a request was not expanded: {}", expansion.error().message);
-      return expansion.value_or(ClauseHeadings());
+      const ModelTask task{ModelTaskKind::kExpansion, model->GetModelId(), {request}};
+      return model->dispatch_task(task, [&] { return model->RunTask(task); })
+          .value_or(ClauseHeadings());
     };
     return expansions.GetHeadings(cache_scope, request, is_recent ? expand_request : nullptr);
   }
@@ -101,14 +122,14 @@ struct Selector::State {
 
   // Fills the sentences and searches of `result`.
   Selectability SearchTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
-                            const std::string& cache_scope, const RoutingOptions& routing,
-                            AnalyzedPrompt& result);
+                            DocumentSentences documents, const std::string& cache_scope,
+                            const RoutingOptions& routing, AnalyzedPrompt& result);
 
   std::mutex pool_mutex;  // A second caller of the pool would run on one thread.
   std::unique_ptr<ThreadPool> pool;
   std::shared_ptr<const SentenceEncoder> encoder;
   EmbeddingCache cache;
-  std::atomic<std::shared_ptr<RequestExpander>> expander;
+  std::atomic<std::shared_ptr<const ExpansionModel>> expansion_model;
   ExpansionCache expansions;
   ExpansionCache translations;  // Each has one element.
   std::vector<ModelFile> files;
@@ -118,10 +139,9 @@ struct Selector::State {
 
 Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            std::span<const UserTurn> turns,
+                                           DocumentSentences documents,
                                            const std::string& cache_scope,
                                            const RoutingOptions& routing, AnalyzedPrompt& result) {
-  auto documents = SplitDocuments(prompt, turns);
-  if (!documents) return documents.error();
   std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, routing, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
@@ -142,15 +162,15 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     }
     return headings;
   });
-  const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, *documents);
+  const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, documents);
   std::vector<ClauseHeadings> headings = pending_headings.get();
   std::vector<TurnSearch> searches;
   // A turn's search sees no later document, so that later turns do not change its result.
   std::unique_ptr<SentenceRanker> ranker;
   for (size_t index = 0; index < turns.size(); ++index) {
-    const size_t count = documents->turn_end_indices[index];
+    const size_t count = documents.turn_end_indices[index];
     if (count == 0 || !is_searched(questions[index])) continue;
-    const auto sentences = std::span(documents->sentences).first(count);
+    const auto sentences = std::span(documents.sentences).first(count);
     if (searches.empty() || searches.back().GetSentenceCount() != count) {
       ranker = std::make_unique<SentenceRanker>(sentences, std::span(embeddings).first(count));
     }
@@ -170,7 +190,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                         turns[index].end_position, questions[index].kind});
   }
 
-  result.sentences = std::move(documents->prompt_sentences);
+  result.sentences = std::move(documents.prompt_sentences);
   result.searches = std::move(searches);
   // The draft model names a wrong clause for a fifth of such requests.
   if (selectability == Selectability::kSelectable && !routing.forces_passages &&
@@ -204,28 +224,56 @@ std::shared_ptr<Selector> Selector::ShareEncoder(const SelectorOptions& options)
   return std::shared_ptr<Selector>(new Selector(std::move(state)));
 }
 
-void Selector::SetExpander(std::shared_ptr<RequestExpander> expander) {
-  state_->expander = std::move(expander);
+void Selector::SetExpander(std::shared_ptr<RequestExpander> expander,
+                           ModelTaskDispatcher dispatch_task) {
+  state_->expansion_model = expander ? std::make_shared<const ExpansionModel>(ExpansionModel{
+                                           std::move(expander), std::move(dispatch_task)})
+                                     : nullptr;
+}
+
+ModelTaskResult Selector::RunPeerTask(const ModelTask& task) {
+  const std::shared_ptr<const ExpansionModel> model = state_->expansion_model.load();
+  return model ? model->RunTask(task) : std::nullopt;
 }
 
 PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
                                        std::span<const PromptMessage> messages,
                                        const std::string& cache_scope, RoutingOptions routing) {
   routing.forces_passages |= state_->selects_for_every_request;
-  // The probe moves only a document's ends, so nearly all of its sentences can be embedded
-  // meanwhile.
-  std::future<void> embedding;
-  if (routing.classify_lines && prompt.size() <= kMaxEagerEmbeddingTokenCount) {
-    embedding = std::async(std::launch::async,
-                           [&] { EmbedDocuments(tokenizer, prompt, messages, cache_scope); });
-  }
   const DecodedPrompt decoded(tokenizer, prompt);
+  // The line probe moves only a document's ends. So the layout without it has nearly all sentences
+  // and usually the request, whose results are cached meanwhile.
+  std::future<void> classification;
+  std::future<void> expansion;
+  std::future<void> embedding;
+  if (routing.classify_lines) {
+    std::vector<UserTurn> turns = ListUserTurns(decoded, messages);
+    const std::string request = turns.empty() ? "" : RemoveQuestionLabels(turns.back().request);
+    if (!request.empty())
+      classification = std::async(std::launch::async,
+                                  [&, request] { routing.classify_requests({&request, 1}); });
+    // A follow-up's class decides which text is expanded.
+    if (!request.empty() && turns.size() == 1) {
+      expansion = std::async(std::launch::async, [&, request] {
+        state_->ExpandRequest(cache_scope, JoinSentences(ListQuestionSentences(request)),
+                              /*is_recent=*/true);
+      });
+    }
+    if (prompt.size() <= kMaxEagerEmbeddingTokenCount) {
+      embedding = std::async(std::launch::async, [&, turns = std::move(turns)] {
+        state_->EmbedTurns(decoded, turns, cache_scope);
+      });
+    }
+  }
+  const std::vector<UserTurn> turns = ListUserTurns(decoded, messages, routing.classify_lines);
+  auto documents = SplitDocuments(decoded, turns);
+  if (classification.valid()) classification.wait();
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
                         .gap_tokens = tokenizer.EncodeText(kGapMarker).value(),
                         .note_tokens = tokenizer.EncodeText(kExcerptNote).value()};
-  result.selectability =
-      state_->SearchTurns(decoded, ListUserTurns(decoded, messages, routing.classify_lines),
-                          cache_scope, routing, result);
+  result.selectability = documents ? state_->SearchTurns(decoded, turns, *std::move(documents),
+                                                         cache_scope, routing, result)
+                                   : documents.error();
   return PromptAnalysis(std::make_shared<const AnalyzedPrompt>(std::move(result)));
 }
 
@@ -233,8 +281,7 @@ void Selector::EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenI
                               std::span<const PromptMessage> messages,
                               const std::string& cache_scope) {
   const DecodedPrompt decoded(tokenizer, prompt_prefix);
-  const auto documents = SplitDocuments(decoded, ListUserTurns(decoded, messages));
-  if (documents) state_->GetEmbeddings(cache_scope, *documents);
+  state_->EmbedTurns(decoded, ListUserTurns(decoded, messages), cache_scope);
 }
 
 void Selector::ContributeEmbeddings(std::span<const std::string> texts,

@@ -9,6 +9,7 @@
 #include "model/model.h"
 #include "selection/embedding_job.h"
 #include "selection/encoder_checkpoint.h"
+#include "selection/model_task.h"
 #include "selection/prompt_analysis.h"
 #include "selection/prompt_layout.h"
 #include "selection/routing/routing_options.h"
@@ -48,7 +49,11 @@ class Selector {
 
   // Later calls also search for the headings that `expander` writes, unless it is null. The turns
   // before a prompt's last four get them only from the cache.
-  void SetExpander(std::shared_ptr<RequestExpander> expander);
+  void SetExpander(std::shared_ptr<RequestExpander> expander,
+                   ModelTaskDispatcher dispatch_task = RunTaskLocally);
+
+  // Runs another machine's expansion, and caches nothing. Fails if the expander's model differs.
+  ModelTaskResult RunPeerTask(const ModelTask& task);
 
   // `prompt` is a whole prompt from `tokenizer`, with no ranges applied; see ListUserTurns for
   // `messages`. Calls share cached embeddings only if their `cache_scope` is equal.

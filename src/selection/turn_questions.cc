@@ -45,7 +45,7 @@ std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
 
 Query BuildQuery(std::span<const std::string> sentences, double weight,
                  std::vector<std::string>& texts_to_embed) {
-  Query query{.text = fmt::to_string(fmt::join(sentences, " ")), .weight = weight};
+  Query query{.text = JoinSentences(sentences), .weight = weight};
   const size_t part_count =
       sentences.size() == 1 ? 0 : std::min(sentences.size(), kMaxSentenceEmbeddingCount);
   texts_to_embed.push_back(query.text);
@@ -62,6 +62,10 @@ std::vector<QueryEmbedding> EmbedOnCallingThread(const SentenceEncoder& encoder,
 }
 
 }  // namespace
+
+std::string JoinSentences(std::span<const std::string> sentences) {
+  return fmt::to_string(fmt::join(sentences, " "));
+}
 
 Query EmbedRequest(const SentenceEncoder& encoder, std::string_view request) {
   std::vector<std::string> texts;

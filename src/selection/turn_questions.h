@@ -34,4 +34,7 @@ bool MayInstructWholeDocumentTask(std::string_view system_text, const RoutingOpt
 // unless nothing else is left, without instructions about the form of the answer.
 std::vector<std::string> ListQuestionSentences(std::string_view request);
 
+// Returns the Query::text of `sentences`.
+std::string JoinSentences(std::span<const std::string> sentences);
+
 }  // namespace seqsplit

@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/bytes.h"
 #include "base/crypto.h"
 #include "plan/routing_heads.h"
 #include "selection/routing/probe_features.h"
@@ -55,6 +56,19 @@ LineRole ConvertLineLogits(const Logits& logits, double threshold) {
   return logits[kDocumentHead] > threshold ? LineRole::kDocument : LineRole::kUncertain;
 }
 
+// No two fits have the same bias.
+std::string IdentifyProbe(const Model& model, const LinearProbe& probe) {
+  return fmt::format("{} {} {}", model.config.shape.model_hash, kProbeFeatureVersion,
+                     probe.heads.front().bias);
+}
+
+Logits ParseLogits(std::string_view bytes, size_t head_count) {
+  Logits logits(head_count);
+  if (bytes.size() != std::span(logits).size_bytes()) return {};
+  bytes.copy(reinterpret_cast<char*>(logits.data()), bytes.size());
+  return logits;
+}
+
 }  // namespace
 
 struct RequestRouter::State {
@@ -64,16 +78,19 @@ struct RequestRouter::State {
     Clock::time_point last_use_time;
   };
 
-  State(std::shared_ptr<const Model> routed_model, int pool_thread_count)
-      : model(std::move(routed_model)), thread_count(pool_thread_count) {}
+  State(std::shared_ptr<const Model> routed_model, int pool_thread_count,
+        ModelTaskDispatcher dispatcher)
+      : model(std::move(routed_model)),
+        thread_count(pool_thread_count),
+        dispatch_task(std::move(dispatcher)) {}
 
   // These three run on `model_thread`.
   Runtime& GetRuntime();
   const Result<ProbeFeatureReader>& GetReader(ProbeInput input, int layer_count);
-  Status ComputeLogits(ProbeInput input, const LinearProbe& probe,
-                       std::span<const std::string_view> texts, std::span<Logits> logits);
+  Result<std::vector<std::string>> ComputeLogits(const ModelTask& task, const LinearProbe& probe);
 
-  std::vector<Logits> GetLogits(ProbeInput input, const LinearProbe& probe,
+  ModelTaskResult RunTask(const ModelTask& task, const LinearProbe& probe);
+  std::vector<Logits> GetLogits(ModelTaskKind kind, const LinearProbe& probe,
                                 const std::string& cache_scope,
                                 std::span<const std::string_view> texts);
   std::string TranslateRequest(std::string_view request);
@@ -85,7 +102,9 @@ struct RequestRouter::State {
 
   const std::shared_ptr<const Model> model;
   const int thread_count;
-  std::atomic<bool> is_prepared = false;
+  const ModelTaskDispatcher dispatch_task;
+  std::atomic<std::shared_ptr<const RoutingProbe>> latest_probe;
+  std::atomic<bool> has_readers = false;
   std::atomic<bool> is_stopping = false;
   std::mutex translation_mutex;  // The memory estimate covers one translation.
   std::mutex cache_mutex;
@@ -119,46 +138,60 @@ const Result<ProbeFeatureReader>& RequestRouter::State::GetReader(ProbeInput inp
   return readers.at(input).second;
 }
 
-// Fills the empty elements of `logits`.
-Status RequestRouter::State::ComputeLogits(ProbeInput input, const LinearProbe& probe,
-                                           std::span<const std::string_view> texts,
-                                           std::span<Logits> logits) {
-  const Result<ProbeFeatureReader>& reader = GetReader(input, probe.layer_count);
+// Returns the bytes of each text's Logits.
+Result<std::vector<std::string>> RequestRouter::State::ComputeLogits(const ModelTask& task,
+                                                                     const LinearProbe& probe) {
+  const Result<ProbeFeatureReader>& reader =
+      GetReader(task.kind == ModelTaskKind::kLineProbe ? ProbeInput::kLine : ProbeInput::kRequest,
+                probe.layer_count);
   if (!reader) return std::unexpected(reader.error());
   std::vector<std::vector<TokenId>> sequences;
-  std::vector<Logits*> outputs;
-  for (size_t index = 0; index < texts.size(); ++index) {
-    if (!logits[index].empty()) continue;
-    Result<std::vector<TokenId>> tokens = reader->EncodeInput(texts[index]);
+  std::vector<size_t> text_indices;
+  for (size_t index = 0; index < task.texts.size(); ++index) {
+    Result<std::vector<TokenId>> tokens = reader->EncodeInput(task.texts[index]);
     if (!tokens) continue;
     sequences.push_back(*std::move(tokens));
-    outputs.push_back(&logits[index]);
+    text_indices.push_back(index);
   }
   SEQSPLIT_ASSIGN_OR_RETURN(const auto features, reader->ComputeFeatures(sequences));
+  std::vector<std::string> outputs(task.texts.size());
   for (size_t index = 0; index < features.size(); ++index) {
-    for (const ProbeHead& head : probe.heads)
-      outputs[index]->push_back(head.ComputeLogit(features[index]));
+    for (const ProbeHead& head : probe.heads) {
+      const double logit = head.ComputeLogit(features[index]);
+      outputs[text_indices[index]] += ViewAsBytes(std::span(&logit, 1));
+    }
   }
-  return {};
+  return outputs;
 }
 
-std::vector<Logits> RequestRouter::State::GetLogits(ProbeInput input, const LinearProbe& probe,
+ModelTaskResult RequestRouter::State::RunTask(const ModelTask& task, const LinearProbe& probe) {
+  auto outputs = RunOnModelThread([&] { return ComputeLogits(task, probe); });
+  if (outputs) return *std::move(outputs);
+  spdlog::warn("the routing probe has failed: {}", outputs.error().message);
+  return std::nullopt;
+}
+
+std::vector<Logits> RequestRouter::State::GetLogits(ModelTaskKind kind, const LinearProbe& probe,
                                                     const std::string& cache_scope,
                                                     std::span<const std::string_view> texts) {
+  ModelTask task{kind, IdentifyProbe(*model, probe)};
   std::vector<CacheKey> keys;
   std::vector<Logits> logits;
   for (const std::string_view text : texts) {
-    // No two fits have the same bias.
-    keys.emplace_back(cache_scope, ComputeSha256(fmt::format("{} {} {}", std::to_underlying(input),
-                                                             probe.heads.front().bias, text)));
+    keys.emplace_back(cache_scope, ComputeSha256(fmt::format("{} {} {}", std::to_underlying(kind),
+                                                             task.model_id, text)));
     const std::scoped_lock lock(cache_mutex);
     const auto entry = cache.find(keys.back());
     logits.push_back(entry == cache.end() ? Logits() : entry->second.logits);
+    if (logits.back().empty()) task.texts.emplace_back(text);
   }
-  if (std::ranges::any_of(logits, &Logits::empty)) {
-    const Status status =
-        RunOnModelThread([&] { return ComputeLogits(input, probe, texts, logits); });
-    if (!status) spdlog::warn("the routing probe has failed: {}", status.error().message);
+  const ModelTaskResult outputs =
+      task.texts.empty() ? std::nullopt : dispatch_task(task, [&] { return RunTask(task, probe); });
+  if (outputs && outputs->size() == task.texts.size()) {
+    auto output = outputs->begin();
+    for (Logits& text_logits : logits) {
+      if (text_logits.empty()) text_logits = ParseLogits(*output++, probe.heads.size());
+    }
   }
   const std::scoped_lock lock(cache_mutex);
   for (size_t index = 0; index < keys.size(); ++index)
@@ -183,8 +216,9 @@ std::string RequestRouter::State::TranslateRequest(std::string_view request) {
   return text;
 }
 
-RequestRouter::RequestRouter(std::shared_ptr<const Model> model, int thread_count)
-    : state_(std::make_unique<State>(std::move(model), thread_count)) {}
+RequestRouter::RequestRouter(std::shared_ptr<const Model> model, int thread_count,
+                             ModelTaskDispatcher dispatch_task)
+    : state_(std::make_unique<State>(std::move(model), thread_count, std::move(dispatch_task))) {}
 
 RequestRouter::~RequestRouter() { state_->is_stopping = true; }
 
@@ -201,11 +235,13 @@ int64_t RequestRouter::EstimateMemoryBytes(const ModelShape& shape) {
 }
 
 void RequestRouter::PrepareProbe(const std::shared_ptr<const RoutingProbe>& probe) {
-  if (!probe || !probe->IsUsable(state_->model->config.shape) || state_->is_prepared.exchange(true))
+  if (!probe || !probe->IsUsable(state_->model->config.shape) ||
+      state_->latest_probe.exchange(probe))
     return;
   boost::asio::post(state_->model_thread, std::packaged_task([state = state_.get(), probe] {
                       state->GetReader(ProbeInput::kLine, probe->line_probe.layer_count);
                       state->GetReader(ProbeInput::kRequest, probe->request_probe.layer_count);
+                      state->has_readers = true;
                     }));
 }
 
@@ -213,7 +249,8 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
                                                   const std::string& cache_scope) {
   if (!probe || !probe->IsUsable(state_->model->config.shape)) return {};
   const auto classify_lines = [this, probe, cache_scope](std::span<const std::string_view> lines) {
-    const auto logits = state_->GetLogits(ProbeInput::kLine, probe->line_probe, cache_scope, lines);
+    const auto logits =
+        state_->GetLogits(ModelTaskKind::kLineProbe, probe->line_probe, cache_scope, lines);
     std::vector<LineRole> roles(lines.size());
     for (size_t index = 0; index < roles.size(); ++index)
       roles[index] = ConvertLineLogits(logits[index], probe->line_probe.threshold);
@@ -221,7 +258,7 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
   };
   const auto classify_requests = [this, probe, cache_scope](std::span<const std::string> texts) {
     const auto logits =
-        state_->GetLogits(ProbeInput::kRequest, probe->request_probe, cache_scope,
+        state_->GetLogits(ModelTaskKind::kRequestProbe, probe->request_probe, cache_scope,
                           std::vector<std::string_view>(texts.begin(), texts.end()));
     std::vector<RequestClass> classes(texts.size());
     for (size_t index = 0; index < classes.size(); ++index)
@@ -239,6 +276,15 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
           .classify_requests = classify_requests,
           .translate_request = translate_request,
           .checks_record_lists = true};
+}
+
+ModelTaskResult RequestRouter::RunPeerTask(const ModelTask& task) {
+  if (!state_->has_readers) return std::nullopt;
+  const std::shared_ptr<const RoutingProbe> probes = state_->latest_probe.load();
+  const LinearProbe& probe =
+      task.kind == ModelTaskKind::kLineProbe ? probes->line_probe : probes->request_probe;
+  if (task.model_id != IdentifyProbe(*state_->model, probe)) return std::nullopt;
+  return state_->RunTask(task, probe);
 }
 
 void RequestRouter::EraseScope(const std::string& cache_scope) {

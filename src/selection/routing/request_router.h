@@ -6,6 +6,7 @@
 
 #include "model/model.h"
 #include "plan/routing_probe.h"
+#include "selection/model_task.h"
 #include "selection/routing/routing_options.h"
 
 namespace seqsplit {
@@ -17,7 +18,8 @@ class RequestRouter {
  public:
   using Clock = std::chrono::steady_clock;
 
-  RequestRouter(std::shared_ptr<const Model> model, int thread_count);
+  RequestRouter(std::shared_ptr<const Model> model, int thread_count,
+                ModelTaskDispatcher dispatch_task = RunTaskLocally);
   ~RequestRouter();
 
   // Returns the most memory that a router takes.
@@ -31,6 +33,9 @@ class RequestRouter {
   // that the model cannot process is uncertain. This object must outlive the result.
   RoutingOptions BuildRoutingOptions(const std::shared_ptr<const RoutingProbe>& probe,
                                      const std::string& cache_scope);
+
+  // Fails unless `task` is for the probe of the latest PrepareProbe.
+  ModelTaskResult RunPeerTask(const ModelTask& task);
 
   void EraseScope(const std::string& cache_scope);
   void EraseEntriesUnusedSince(Clock::time_point time);

@@ -1,4 +1,4 @@
-#include "node/peers/embedding_exchange.h"
+#include "cluster/planner/selection_placement.h"
 
 #include <gtest/gtest.h>
 
@@ -11,6 +11,7 @@ ClusterView BuildView(int node_count) {
     view.nodes[std::to_string(index)] = {.is_reachable = true,
                                          .can_compute = true,
                                          .operations_per_second = 4e12,
+                                         .memory_bytes_per_second = 60e9,
                                          .send_bits_per_second = 1e10,
                                          .receive_bits_per_second = 1e10};
   }
@@ -44,6 +45,40 @@ TEST(DivideEmbeddingWork, LimitsThePeersByTheTextCount) {
   EXPECT_TRUE(CountTextsByPeer(BuildView(32), 40).empty());
   EXPECT_EQ(CountTextsByPeer(BuildView(32), 300).size(), 8);
   EXPECT_TRUE(CountTextsByPeer(BuildView(1), 300).empty());
+}
+
+TEST(DivideEmbeddingWork, GivesFewerTextsToAPeerWithAModelTask) {
+  const auto shares = DivideEmbeddingWork(BuildView(4), 300, {{"1", 0.02}, {"2", 10}});
+  ASSERT_EQ(shares.size(), 2);
+  EXPECT_EQ(shares[1].peer, "1");
+  EXPECT_LT(shares[1].text_count, shares[0].text_count);
+}
+
+TEST(PlaceModelTask, PrefersAnIdlePeerThatEmbedsLittle) {
+  ClusterView view = BuildView(5);
+  view.nodes["1"].is_suspected = true;
+  view.nodes["2"].prefill_backlog = std::chrono::seconds(1);
+  view.nodes["4"].send_bits_per_second = 100e6;
+  const ModelTaskCost cost = EstimateExpansionCost();
+  EXPECT_EQ(PlaceModelTask(view, cost, {}).node, "4");
+  EXPECT_EQ(PlaceModelTask(view, cost, {{"4", 0.05}}).node, "3");
+  EXPECT_EQ(PlaceModelTask(view, cost, {}, {"3", "4"}).node, "0");
+  view.nodes["0"].operations_per_second /= 4;
+  EXPECT_EQ(PlaceModelTask(view, cost, {}, {"3", "4"}).node, "2");
+}
+
+TEST(PlaceModelTask, KeepsATaskThatIsShorterThanARoundTrip) {
+  ClusterView view = BuildView(2);
+  view.nodes["1"].round_trip_time = std::chrono::milliseconds(5);
+  EXPECT_EQ(PlaceModelTask(view, {.operation_count = 4e9}, {}).node, "0");
+}
+
+TEST(PredictSelectionTime, GrowsWithTheDocumentAndFallsWithPeers) {
+  const auto predict_time = [](int node_count, int token_count) {
+    return PredictSelectionTime(BuildView(node_count), {}, {}, token_count);
+  };
+  EXPECT_GT(predict_time(2, 24000), 1.8 * predict_time(2, 12000));
+  EXPECT_LT(predict_time(6, 12000), 0.7 * predict_time(2, 12000));
 }
 
 }  // namespace

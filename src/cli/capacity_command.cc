@@ -109,19 +109,21 @@ Result<Json> BuildReport(const CapacityOptions& options, const Planner& planner,
   const TrafficOutcome outcome = SimulateTraffic(planner, view, traffic);
   const std::chrono::duration<double, std::milli> elapsed =
       std::chrono::steady_clock::now() - start_time;
-  Json report = {{"machine_count", machine_count},
-                 {"idle_first_token_seconds", ConvertToSeconds(idle.predicted_first_token_time)},
-                 {"read_token_count", traffic.prompt_token_count},
-                 {"slice_count", idle.plan.slices.size()},
-                 {"calibrated_accuracy",
-                  options.borrows_calibration ? Json() : Json(idle.calibrated_accuracy)},
-                 {"tokens_per_second", 1 / ConvertToSeconds(planner.PredictDecodeStepTime(
-                                               owner, 1, traffic.prompt_token_count))},
-                 {"tasks", DescribeTasks(view, idle.placement)},
-                 {"on_time_share", outcome.on_time_share},
-                 {"median_first_token_seconds", ConvertToSeconds(outcome.median_first_token_time)},
-                 {"p99_first_token_seconds", ConvertToSeconds(outcome.p99_first_token_time)},
-                 {"mean_planning_ms", elapsed.count() / outcome.planner_call_count}};
+  Json report = {
+      {"machine_count", machine_count},
+      {"idle_first_token_seconds", ConvertToSeconds(idle.predicted_first_token_time)},
+      {"selection_seconds", ConvertToSeconds(PredictSelectionTime(planner, view, traffic))},
+      {"read_token_count", traffic.prompt_token_count},
+      {"slice_count", idle.plan.slices.size()},
+      {"calibrated_accuracy",
+       options.borrows_calibration ? Json() : Json(idle.calibrated_accuracy)},
+      {"tokens_per_second",
+       1 / ConvertToSeconds(planner.PredictDecodeStepTime(owner, 1, traffic.prompt_token_count))},
+      {"tasks", DescribeTasks(view, idle.placement)},
+      {"on_time_share", outcome.on_time_share},
+      {"median_first_token_seconds", ConvertToSeconds(outcome.median_first_token_time)},
+      {"p99_first_token_seconds", ConvertToSeconds(outcome.p99_first_token_time)},
+      {"mean_planning_ms", elapsed.count() / outcome.planner_call_count}};
   if (const auto agreement = FindWeightAgreement(planner.GetSettings().model)) {
     report["weight_agreement"] = FormatWeightAgreement(*agreement);
   }
@@ -158,6 +160,8 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
              options.borrows_calibration
                  ? "borrowed settings, which show speed and not accuracy"
                  : fmt::format("token agreement {:.1f}%", 100 * get_number("calibrated_accuracy")));
+  if (get_number("selection_seconds") > 0)
+    fmt::print("Selecting passages takes {:.2f} s of that time\n", get_number("selection_seconds"));
   if (report.contains("weight_agreement")) {
     fmt::print("{}\n", DescribeWeightAgreement(report["weight_agreement"]));
   }

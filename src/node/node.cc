@@ -447,6 +447,7 @@ class RunningNode final : public Node {
     if (const auto& warning = deadline_check_.GetWarning()) fields["deadline_warning"] = *warning;
     if (const auto selector = selection_->GetLoadedSelector())
       fields["embedding_cache_bytes"] = selector->GetCachedByteCount();
+    fields["served_selection_task_count"] = model_tasks_->GetServedTaskCount();
     if (const Status status = selection_->GetLoadStatus(); !status) {
       fields["encoder_failure"] = status.error().message;
     }

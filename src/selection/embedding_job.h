@@ -24,8 +24,10 @@ class EmbeddingJob {
   bool AddEmbedding(size_t index, std::string_view bytes);
 
   // Embeds the texts from the first to the last, and skips those whose embedding has been added by
-  // then. So it waits for no other machine.
-  PassageEmbeddings CompleteEmbeddings(ThreadPool& pool, const SentenceEncoder& encoder);
+  // then. So it waits for no other machine. Each thread calls `wait_for_cpus` between layers.
+  PassageEmbeddings CompleteEmbeddings(
+      ThreadPool& pool, const SentenceEncoder& encoder,
+      const std::function<void()>& wait_for_cpus = [] {});
 
  private:
   bool LacksEmbedding(size_t index) const;
@@ -41,8 +43,9 @@ class EmbeddingJob {
 using EmbeddingDistributor =
     std::function<std::shared_ptr<void>(const std::shared_ptr<EmbeddingJob>& job)>;
 
-PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder,
-                                std::span<const std::string> texts,
-                                const EmbeddingDistributor& distribute_job = {});
+PassageEmbeddings EmbedPassages(
+    ThreadPool& pool, const SentenceEncoder& encoder, std::span<const std::string> texts,
+    const EmbeddingDistributor& distribute_job = {},
+    const std::function<void()>& wait_for_cpus = [] {});
 
 }  // namespace seqsplit

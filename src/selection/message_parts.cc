@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <future>
 #include <ranges>
 #include <span>
 #include <utility>
@@ -119,11 +120,19 @@ void AppendParts(std::string_view text, const LineClassifier& classify_lines, Me
   }
 
   const auto labels = FindDocumentLabels(unlabelled.substr(0, unlabelled.find('\n')));
+  // The scans are independent if neither can reach the other's lines.
+  std::future<TextEndScan> concurrent_back;
+  if (classify_lines && labels.empty() && unlabelled.size() >= 2 * kMaxScanByteCount) {
+    concurrent_back = std::async(std::launch::async, [&] {
+      return ScanTextEnd(unlabelled, TextEnd::kBack, classify_lines);
+    });
+  }
   const TextEndScan front =
       labels.empty() ? ScanTextEnd(unlabelled, TextEnd::kFront, classify_lines) : TextEndScan();
   leading = text.substr(0, leading.size() + front.request_byte_count);
-  const TextEndScan back =
-      ScanTextEnd({leading.end(), trailing.begin()}, TextEnd::kBack, classify_lines);
+  const TextEndScan back = concurrent_back.valid() ? concurrent_back.get()
+                                                   : ScanTextEnd({leading.end(), trailing.begin()},
+                                                                 TextEnd::kBack, classify_lines);
   trailing = {trailing.begin() - back.request_byte_count, text.end()};
 
   const std::string_view document(leading.end(), trailing.begin());

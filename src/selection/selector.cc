@@ -11,6 +11,7 @@
 #include "selection/analyzed_prompt.h"
 #include "selection/document_sentences.h"
 #include "selection/embedding_cache.h"
+#include "selection/encoder_gate.h"
 #include "selection/expansion_cache.h"
 #include "selection/prompt_layout.h"
 #include "selection/routing/record_lists.h"
@@ -29,9 +30,18 @@ constexpr std::string_view kExcerptNote =
 constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
 constexpr size_t kMaxExpandedTurnCount = 4;  // Earlier turns use only cached expansions.
 
-Selectability DecideSelectability(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
+bool NeedsEveryRecord(const DecodedPrompt& prompt, std::span<const UserTurn> turns) {
+  for (const UserTurn& turn : turns) {
+    for (const DocumentRange& document : turn.documents) {
+      if (MayNeedEveryRecord(prompt.GetText(document.range), turns.back().request)) return true;
+    }
+  }
+  return false;
+}
+
+Selectability DecideSelectability(std::span<const UserTurn> turns,
                                   std::span<const TurnQuestion> questions,
-                                  const RoutingOptions& routing) {
+                                  const RoutingOptions& routing, bool needs_every_record) {
   const TurnQuestion& question = questions.back();
   if (question.queries.empty()) return Selectability::kNoQuestion;
   if (question.scope == RequestScope::kWholeDocument) return Selectability::kWholeDocumentRequest;
@@ -41,16 +51,21 @@ Selectability DecideSelectability(const DecodedPrompt& prompt, std::span<const U
   if (!routing.classify_requests) return Selectability::kNoProbe;
   if (question.scope == RequestScope::kUncertain) return Selectability::kUncertainScope;
   const UserTurn& turn = turns.back();
-  for (const UserTurn& earlier_turn : turns) {
-    for (const DocumentRange& document : earlier_turn.documents) {
-      if (routing.checks_record_lists &&
-          MayNeedEveryRecord(prompt.GetText(document.range), turn.request))
-        return Selectability::kRecordList;
-    }
-  }
+  if (needs_every_record) return Selectability::kRecordList;
   return turn.has_uncertain_question || MayInstructWholeDocumentTask(turn.system_text, routing)
              ? Selectability::kUncertainQuestion
              : Selectability::kSelectable;
+}
+
+// Starts to classify `request`. Returns a classifier that waits for that, and so finds it cached.
+RequestClassifier PrefetchClass(const RequestClassifier& classify_requests,
+                                const std::string& request) {
+  const std::shared_future<void> prefetch =
+      std::async(std::launch::async, [=] { classify_requests({&request, 1}); });
+  return [=](std::span<const std::string> texts) {
+    prefetch.wait();
+    return classify_requests(texts);
+  };
 }
 
 struct ExpansionModel {
@@ -83,11 +98,11 @@ struct Selector::State {
 
   PassageEmbeddings GetEmbeddings(const std::string& cache_scope,
                                   const DocumentSentences& documents) {
-    return cache.GetEmbeddings(cache_scope, documents.texts,
-                               [this](std::span<const std::string> texts) {
-                                 const std::scoped_lock lock(pool_mutex);
-                                 return EmbedPassages(*pool, *encoder, texts, distribute_job);
-                               });
+    return cache.GetEmbeddings(
+        cache_scope, documents.texts, [this](std::span<const std::string> texts) {
+          const std::scoped_lock lock(pool_mutex);
+          return EmbedPassages(*pool, *encoder, texts, distribute_job, gate.CreateWaiter());
+        });
   }
 
   void EmbedTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
@@ -128,6 +143,7 @@ struct Selector::State {
   std::mutex pool_mutex;  // A second caller of the pool would run on one thread.
   std::unique_ptr<ThreadPool> pool;
   std::shared_ptr<const SentenceEncoder> encoder;
+  EncoderGate gate;
   EmbeddingCache cache;
   std::atomic<std::shared_ptr<const ExpansionModel>> expansion_model;
   ExpansionCache expansions;
@@ -142,12 +158,16 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            DocumentSentences documents,
                                            const std::string& cache_scope,
                                            const RoutingOptions& routing, AnalyzedPrompt& result) {
+  // These two need no model, so they run while the probe and the encoder do.
+  const bool needs_every_record = routing.checks_record_lists && NeedsEveryRecord(prompt, turns);
+  auto last_ranker = std::make_unique<SentenceRanker>(documents.sentences);
   std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, routing, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
-  const Selectability selectability = DecideSelectability(prompt, turns, questions, routing);
+  const Selectability selectability =
+      DecideSelectability(turns, questions, routing, needs_every_record);
   if (std::ranges::none_of(questions, is_searched)) return selectability;
 
   const auto is_recent = [&](size_t index) {
@@ -172,7 +192,9 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     if (count == 0 || !is_searched(questions[index])) continue;
     const auto sentences = std::span(documents.sentences).first(count);
     if (searches.empty() || searches.back().GetSentenceCount() != count) {
-      ranker = std::make_unique<SentenceRanker>(sentences, std::span(embeddings).first(count));
+      ranker = count == documents.sentences.size() ? std::exchange(last_ranker, nullptr)
+                                                   : std::make_unique<SentenceRanker>(sentences);
+      ranker->SetEmbeddings(std::span(embeddings).first(count));
     }
     std::vector<Query>& queries = questions[index].queries;
     if (const std::string& request = GetMainQuery(queries).text;
@@ -243,15 +265,13 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
   const DecodedPrompt decoded(tokenizer, prompt);
   // The line probe moves only a document's ends. So the layout without it has nearly all sentences
   // and usually the request, whose results are cached meanwhile.
-  std::future<void> classification;
   std::future<void> expansion;
   std::future<void> embedding;
   if (routing.classify_lines) {
     std::vector<UserTurn> turns = ListUserTurns(decoded, messages);
     const std::string request = turns.empty() ? "" : RemoveQuestionLabels(turns.back().request);
     if (!request.empty())
-      classification = std::async(std::launch::async,
-                                  [&, request] { routing.classify_requests({&request, 1}); });
+      routing.classify_requests = PrefetchClass(routing.classify_requests, request);
     // A follow-up's class decides which text is expanded.
     if (!request.empty() && turns.size() == 1) {
       expansion = std::async(std::launch::async, [&, request] {
@@ -267,7 +287,6 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
   }
   const std::vector<UserTurn> turns = ListUserTurns(decoded, messages, routing.classify_lines);
   auto documents = SplitDocuments(decoded, turns);
-  if (classification.valid()) classification.wait();
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
                         .gap_tokens = tokenizer.EncodeText(kGapMarker).value(),
                         .note_tokens = tokenizer.EncodeText(kExcerptNote).value()};
@@ -287,8 +306,15 @@ void Selector::EmbedDocuments(const Tokenizer& tokenizer, std::span<const TokenI
 void Selector::ContributeEmbeddings(std::span<const std::string> texts,
                                     const EmbeddingConsumer& consume_embedding) {
   const std::unique_lock lock(state_->pool_mutex, std::try_to_lock);
-  if (lock) EmbedAndSerializePassages(*state_->pool, *state_->encoder, texts, consume_embedding);
+  if (!lock) return;
+  EmbedAndSerializePassages(*state_->pool, *state_->encoder, texts, consume_embedding,
+                            [wait_for_cpus = state_->gate.CreateWaiter()](int) {
+                              wait_for_cpus();
+                              return true;
+                            });
 }
+
+std::shared_ptr<void> Selector::PauseEncoder() { return state_->gate.AcquirePause(); }
 
 void Selector::EraseScope(const std::string& cache_scope) {
   state_->cache.EraseScope(cache_scope);

@@ -70,6 +70,9 @@ class Selector {
   void ContributeEmbeddings(std::span<const std::string> texts,
                             const EmbeddingConsumer& consume_embedding);
 
+  // See EncoderGate::AcquirePause.
+  std::shared_ptr<void> PauseEncoder();
+
   // Erases every embedding of `cache_scope`, including those that running calls are computing.
   void EraseScope(const std::string& cache_scope);
 

@@ -163,22 +163,27 @@ void AddScores(double weight, const SentenceScores& scores, SentenceScores& sums
   for (size_t index = 0; index < scores.size(); ++index) sums[index] += weight * scores[index];
 }
 
-SentenceRanker::SentenceRanker(std::span<const Sentence> sentences, PassageEmbeddingSpan embeddings)
-    : embeddings_(embeddings), words_(sentences), links_(sentences, words_) {
-  static const TextPattern kOverride(
-      "(?i)notwithstanding|amended|replaced|deleted|in lieu|supersede");
+SentenceRanker::SentenceRanker(std::span<const Sentence> sentences)
+    : sentences_(sentences), words_(sentences), links_(sentences, words_) {
   constexpr double kPreambleByteCount = 1000;
-  std::vector<float> centroid(embeddings.front()->direction.size());
   for (size_t index = 0; index < sentences.size(); ++index) {
-    std::ranges::transform(centroid, embeddings[index]->direction, centroid.begin(), std::plus());
     start_proximities_.push_back(ComputeExp(-sentences[index].text_offset / kPreambleByteCount));
     answer_type_masks_.push_back(ComputeAnswerTypeMask(sentences[index].text, &AnswerType::answer));
   }
+}
+
+void SentenceRanker::SetEmbeddings(PassageEmbeddingSpan embeddings) {
+  static const TextPattern kOverride(
+      "(?i)notwithstanding|amended|replaced|deleted|in lieu|supersede");
+  embeddings_ = embeddings;
+  std::vector<float> centroid(embeddings.front()->direction.size());
+  for (const auto& embedding : embeddings)
+    std::ranges::transform(centroid, embedding->direction, centroid.begin(), std::plus());
   AddFeature(kCentrality, ComputeStandardCosines(centroid, embeddings), priors_);
   AddFeature(kHasQuantity, MapToScores(answer_type_masks_, [](unsigned mask) { return mask != 0; }),
              priors_);
   const auto add_prior = [&](FeatureWeights weights, const auto& compute_value) {
-    AddFeature(weights, MapToScores(sentences, compute_value), priors_);
+    AddFeature(weights, MapToScores(sentences_, compute_value), priors_);
   };
   add_prior(kStartsSection,
             [](const Sentence& sentence) { return sentence.boundary == Boundary::kHeading; });

@@ -21,13 +21,17 @@ void AddScores(double weight, const SentenceScores& scores, SentenceScores& sums
 
 // Estimates how likely each sentence is to be evidence for a question: first from its own match
 // with the question, and then from its links with the best matches. journal/passage-ranking.md says
-// how the weights were fitted. Immutable and thread-safe.
+// how the weights were fitted. Its const functions are thread-safe.
 class SentenceRanker {
  public:
-  // The arguments have the same, positive size and must outlive this object.
-  SentenceRanker(std::span<const Sentence> sentences, PassageEmbeddingSpan embeddings);
+  // `sentences` is not empty and must outlive this object.
+  explicit SentenceRanker(std::span<const Sentence> sentences);
   SentenceRanker(const SentenceRanker&) = delete;
   SentenceRanker& operator=(const SentenceRanker&) = delete;
+
+  // Call it once, before ComputeRelevances. `embeddings` has one element for each sentence, and
+  // must outlive this object.
+  void SetEmbeddings(PassageEmbeddingSpan embeddings);
 
   // Returns the weighted geometric mean over `queries`, scaled to a sum of 1.
   SentenceScores ComputeRelevances(std::span<const Query> queries) const;
@@ -49,6 +53,7 @@ class SentenceRanker {
   SentenceScores FollowLinks(const SentenceScores& probabilities, const SentenceScores& factors,
                              int hop_index) const;
 
+  std::span<const Sentence> sentences_;
   PassageEmbeddingSpan embeddings_;
   WordIndex words_;
   SentenceLinks links_;

@@ -1,6 +1,10 @@
 """What a request needs and where it is, as the default model's routing probe decides."""
 
+import itertools
 import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -23,7 +27,7 @@ LEDGER = "invoice,customer,note,amount,status\n" + "".join(
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("routing") / "cluster"
-    with LocalCluster(directory, "--selection-floor", 0.5, model=MODEL, node_count=2) as cluster:
+    with LocalCluster(directory, "--selection-floor", 0.5, model=MODEL, node_count=3) as cluster:
         yield cluster
 
 
@@ -160,6 +164,34 @@ def test_pasted_clause_is_never_cut(cluster, layout):
         return
     sources = node.request_json(f"/v1/records/{node.request_json(CHAT_PATH, body)['id']}/sources")
     assert any(PASTED_CLAUSE in kept_range["text"] for kept_range in sources["kept_ranges"])
+
+
+def test_peers_run_probes_and_a_paused_one_changes_no_decision(cluster):
+    space_counts = itertools.count(1)
+
+    def check_decisions():
+        # Spaces make a request new to the cache, and the probe ignores them.
+        contents = [
+            build_page_content(CONTRACT[:8000], question.replace(" ", " " * next(space_counts), 1))
+            for question in 2 * [LAW_QUESTION, "Summarize this contract."]
+        ]
+        # Concurrent probes go to peers even if the gateway is the fastest node.
+        with ThreadPoolExecutor(4) as pool:
+            obstacles = pool.map(lambda content: find_obstacle(cluster, content), contents)
+        assert list(obstacles) == 2 * [None, "the request is about the whole document"]
+
+    def find_serving_peer():
+        check_decisions()
+        for peer in cluster.nodes[1:]:
+            if peer.request_json("/v1/cluster")["served_selection_task_count"] > 0:
+                return peer
+
+    peer = wait_until(find_serving_peer, 120)
+    os.kill(peer.pid, signal.SIGSTOP)
+    try:
+        check_decisions()
+    finally:
+        os.kill(peer.pid, signal.SIGCONT)
 
 
 def read_table_without_probe(name):

@@ -7,6 +7,7 @@
 
 #include "cluster/planner/link_reservations.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/planner/selection_placement.h"
 
 namespace seqsplit {
 namespace {
@@ -94,8 +95,10 @@ class SimulatedCluster {
 };
 
 // Stops after more than `max_miss_count` misses, and counts the remaining requests as misses.
-TrafficOutcome RunTraffic(const Planner& planner, const ClusterView& view, const Traffic& traffic,
+TrafficOutcome RunTraffic(const Planner& planner, const ClusterView& view, Traffic traffic,
                           int max_miss_count) {
+  const Duration selection_time = PredictSelectionTime(planner, view, traffic);
+  traffic.deadline = std::max(traffic.deadline - selection_time, Duration(1));
   SimulatedCluster cluster(planner, view, traffic);
   std::mt19937 random;
   std::vector<Duration> times;
@@ -115,7 +118,7 @@ TrafficOutcome RunTraffic(const Planner& planner, const ClusterView& view, const
                               : planner.ProposePlan(cluster.GetView(), BuildRequest(traffic));
     if (!proposal) continue;
     cluster.StartTasks(proposal->placement);
-    times.push_back(proposal->predicted_first_token_time);
+    times.push_back(selection_time + proposal->predicted_first_token_time);
     task_count += static_cast<double>(proposal->placement.tasks.size());
   }
   if (times.empty()) return {.planner_call_count = planner_call_count};
@@ -149,12 +152,20 @@ Traffic ApplySelectionFloor(const PlannerSettings& settings, Traffic traffic) {
     const int token_count = CountKeptTokens(step, traffic.prompt_token_count);
     if (IsStepPermitted(step, settings.selection_floor) &&
         token_count < traffic.prompt_token_count) {
-      traffic.prompt_token_count = token_count;
+      traffic.document_token_count = std::exchange(traffic.prompt_token_count, token_count);
       traffic.selection_step = step.name;
       break;
     }
   }
   return traffic;
+}
+
+Duration PredictSelectionTime(const Planner& planner, const ClusterView& view,
+                              const Traffic& traffic) {
+  if (traffic.document_token_count == 0) return {};
+  const PlannerSettings& settings = planner.GetSettings();
+  return PredictSelectionTime(view, settings.model, settings.calibration,
+                              traffic.document_token_count);
 }
 
 Result<Proposal> ProposeIdlePlan(const Planner& planner, const ClusterView& view,
@@ -164,6 +175,7 @@ Result<Proposal> ProposeIdlePlan(const Planner& planner, const ClusterView& view
   request.deadline = std::chrono::hours(24 * 365);
   if (!proposal) proposal = planner.ProposePlan(view, request);
   if (!proposal) return std::unexpected(proposal.error().error);
+  proposal->predicted_first_token_time += PredictSelectionTime(planner, view, traffic);
   return *std::move(proposal);
 }
 

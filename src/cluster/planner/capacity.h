@@ -23,7 +23,8 @@ struct Traffic {
   Duration deadline = std::chrono::seconds(4);
   double requests_per_hour = 300;
   int simulated_request_count = 1500;
-  std::string selection_step;  // Set if the prompts are selected from longer ones.
+  std::string selection_step;    // Set if the prompts are selected from longer ones.
+  int document_token_count = 0;  // The length of those.
 };
 
 // Returns `traffic` with the shortest prompts that the selection floor permits.
@@ -37,6 +38,10 @@ struct TrafficOutcome {
   double mean_task_count = 0;
   int planner_call_count = 0;  // Arrivals at an idle cluster share one call.
 };
+
+// Returns the part of each first-token time below that the selection of passages takes.
+Duration PredictSelectionTime(const Planner& planner, const ClusterView& view,
+                              const Traffic& traffic);
 
 // Returns the fastest plan on the idle cluster, regardless of the deadline.
 Result<Proposal> ProposeIdlePlan(const Planner& planner, const ClusterView& view,

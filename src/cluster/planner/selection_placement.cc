@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
 
 namespace seqsplit {
 namespace {

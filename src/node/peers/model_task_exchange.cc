@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/crypto.h"
+#include "cluster/planner/node_capacity.h"
 
 namespace seqsplit {
 namespace {
@@ -59,12 +60,17 @@ ModelTaskResult ModelTaskExchange::DispatchTask(
   ModelTaskResult result;
   if (remote_result.wait_for(kMaxWaitTime) == std::future_status::ready)
     result = remote_result.get();
-  if (!result) {
-    const std::shared_ptr<void> pause = executor_.AcquirePause();
-    result = run_locally();
-  }
+  if (!result) result = RunWithPriority(run_locally);
   boost::asio::post(event_loop_, [this, task_id] { pending_tasks_.erase(task_id); });
   return result;
+}
+
+ModelTaskResult ModelTaskExchange::RunWithPriority(
+    const std::function<ModelTaskResult()>& run_task) {
+  const std::shared_ptr<Selector> selector = selection_.GetLoadedSelector();
+  const std::shared_ptr<void> encoder_pause = selector ? selector->PauseEncoder() : nullptr;
+  const std::shared_ptr<void> executor_pause = executor_.AcquirePause();
+  return run_task();
 }
 
 BusySeconds ModelTaskExchange::GetBusySeconds() const {
@@ -138,8 +144,8 @@ void ModelTaskExchange::HandleRequest(const NodeId& peer, const wire::ModelTaskR
                  {request.texts().begin(), request.texts().end()}};
   boost::asio::post(task_threads_, [this, peer, task_id = request.task_id(),
                                     task = std::move(task)] {
-    const std::shared_ptr<void> pause = executor_.AcquirePause();
-    boost::asio::post(event_loop_, [this, peer, task_id, result = selection_.RunPeerTask(task)] {
+    const ModelTaskResult result = RunWithPriority([&] { return selection_.RunPeerTask(task); });
+    boost::asio::post(event_loop_, [this, peer, task_id, result] {
       --running_task_count_;
       if (result) ++served_task_count_;
       SendReply(peer, task_id, result);

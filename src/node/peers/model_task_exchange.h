@@ -45,6 +45,8 @@ class ModelTaskExchange {
     std::optional<std::promise<ModelTaskResult>> remote_result;  // Empty once it has its value.
   };
 
+  // Pauses the executor and the encoder meanwhile.
+  ModelTaskResult RunWithPriority(const std::function<ModelTaskResult()>& run_task);
   ModelTaskCost EstimateCost(const ModelTask& task) const;
   void StartTask(const std::string& task_id, const ModelTask& task,
                  std::promise<ModelTaskResult> remote_result);

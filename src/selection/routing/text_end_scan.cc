@@ -8,7 +8,6 @@ namespace seqsplit {
 namespace {
 
 // These bound the time of a scan.
-constexpr size_t kMaxScanByteCount = 8000;
 constexpr size_t kMaxScanLineCount = 48;
 constexpr size_t kBatchLineCount = 4;
 constexpr size_t kMaxIntroductionCount = 8;

@@ -17,11 +17,13 @@ enum class LineRole : uint8_t {
   kRequest,
 };
 
-// Returns one role for each line.
+// Returns one role for each line. Must be thread-safe.
 using LineClassifier = std::function<std::vector<LineRole>(std::span<const std::string_view>)>;
 
 // Returns the lines of `text`, split further at the ends of sentences. None is blank.
 std::vector<std::string_view> SplitIntoProbeLines(std::string_view text);
+
+inline constexpr size_t kMaxScanByteCount = 8000;
 
 enum class TextEnd : uint8_t { kFront, kBack };
 

@@ -67,6 +67,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Ranking whole clauses](ranking-whole-clauses.md)
 - [Expanding a request with a draft model](request-expansion.md)
 - [Translating a request](request-translation.md)
+- [The time of a selection](selection-latency.md)
 - [Telling the model that it reads excerpts](telling-the-model-of-excerpts.md)
 - [Passages of long documents](passages-of-long-documents.md)
 - [Recognising requests about the whole document](whole-document-requests.md)

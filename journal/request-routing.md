@@ -56,12 +56,18 @@ The goal there was 93%, and 71 of 81 is 88%: the probe misses eight, and the lan
 The probe took the kind of a contract for a topic: "Summarize the supply contract in under 100 words" was one of 7 errors among the 200 whole-document validation requests.
 I wrote 120 held-back requests, and then about 260 examples: named kinds of contract, the same task for a clause and for the document, opinions on a clause, scenarios and letters.
 
-| 8B | Threshold | Validation: passages, whole | Held back: passages, whole |
-|---|---|---|---|
-| Before | 1.13 | 158 of 160, 7 of 200 | 53 of 60, 1 of 60 |
-| After | 1.60 | 158 of 160, 1 of 200 | 54 of 60, 0 of 60 |
+| 8B | Threshold | Validation: of 160 passages, of 200 whole | Held back: of 60, of 60 | Office mix: of 81, of 39 |
+|---|---|---|---|---|
+| Before | 1.13 | 158, 7 | 53, 1 | 71, 0 |
+| With those, and [translation](request-translation.md) | 1.60 | 158, 1 | 54, 0 | 74, 0 |
+| 240 more, mostly about passages and with parties' names | 1.49 | 159, 5 | 56, 0 | 75, 0 |
+| **144 more, over half of them opinions and exhaustive questions** | 1.95 | 157, 1 | 54, 0 | 74, 0 |
 
-I had read a sixth of the validation set's whole-document requests, so its gain is no held-out figure.
+These are all runs on the office mix, whose errors I did not read. **74 of 81 is 91%, so the goal of 93% is missed.** Further examples moved the probe along one trade-off instead of improving it,
+and I kept the fit with the fewest wrong answers and the widest margin. A Gaussian kernel gained 0.3 points in cross-validation, and the mean or the last state alone lost 1.5 and 6.6.
+Joined requests set the threshold: at a logit of 1.5, 3.6% of the composed whole-document examples pass, against 0.6% of the single ones.
+
+I had read a sixth of the validation set's whole-document requests, and the last examples follow its errors, so its gain is no held-out figure.
 
 ## The key's deadline
 

@@ -20,6 +20,7 @@ All requests are model-written, and a model judged the translations.
 
 The limit on the probability makes a weak model read whole by itself, so no table has to say which models can translate.
 Both errors of the 8B replaced the topic by "contract". So the request probe must now select the translation too; that check came after this measurement.
+On a cluster, 25 of the 40 were then selected, none with a wrong topic: the probe had already refused 11 in their own language, both errors among them.
 
 The prompt is a plain completion of about 12 tokens. A chat template would add a system message of about 50, and the 24 examples of the expansion would keep 60 MB of keys and values on every node for a rare request.
 With `"scope": "passages"` and no translation, the headings are still used.

@@ -22,7 +22,7 @@ struct FittingSettings {
   double min_true_positive_rate;
 };
 constexpr FittingSettings kRequestSettings{ProbeInput::kRequest, kRequestHeadCount, 0.03, 0.0125,
-                                           0.5};
+                                           0.6};
 constexpr FittingSettings kLineSettings{ProbeInput::kLine, kLineHeadCount, 0.03, 0.003, 0.75};
 
 using FeatureRows = std::vector<std::vector<float>>;

@@ -48,6 +48,38 @@ struct EmbeddingRates {
   double total_rate = 0;
 };
 
+// Lowers `peer_rates` in proportion, until no channel or uplink carries more than its capacity.
+void ApplyZoneLimits(const ClusterView& view, std::vector<std::pair<double, NodeId>>& peer_rates) {
+  struct ZoneLoad {
+    double capacity = 0;
+    std::vector<double*> rates;
+  };
+  const NodeView& self = view.nodes.at(view.self);
+  for (const auto member : {&NodeTopology::channel, &NodeTopology::site}) {
+    std::map<std::string_view, ZoneLoad> loads;
+    for (auto& [rate, id] : peer_rates) {
+      const NodeView& peer = view.nodes.at(id);
+      if (member == &NodeTopology::site && peer.topology.site.name == self.topology.site.name)
+        continue;
+      for (const NodeView* node : {&self, &peer}) {
+        const Zone& zone = node->topology.*member;
+        if (zone.name.empty()) continue;
+        ZoneLoad& load = loads[zone.name];
+        load.capacity = std::max(load.capacity, ComputeLinkByteRate(node->GetZoneRate(zone)));
+        load.rates.push_back(&rate);
+      }
+    }
+    for (const auto& [name, load] : loads) {
+      double rate_sum = 0;
+      for (const double* rate : load.rates) rate_sum += *rate;
+      if (rate_sum <= load.capacity) continue;
+      // A transfer within a channel crosses it twice.
+      for (double* rate : std::set(load.rates.begin(), load.rates.end()))
+        *rate *= load.capacity / rate_sum;
+    }
+  }
+}
+
 // Each rate is the mean over `interval_seconds`, of which a node's model tasks take a part.
 EmbeddingRates ComputeEmbeddingRates(const ClusterView& view, size_t text_count,
                                      const BusySeconds& busy_seconds, double interval_seconds) {
@@ -64,6 +96,7 @@ EmbeddingRates ComputeEmbeddingRates(const ClusterView& view, size_t text_count,
   std::ranges::sort(rates.peer_rates, std::greater());
   rates.peer_rates.resize(
       std::clamp<size_t>(text_count / kMinTextCountPerNode, 1, rates.peer_rates.size() + 1) - 1);
+  ApplyZoneLimits(view, rates.peer_rates);
   for (const auto& [rate, id] : rates.peer_rates) rates.peer_rate_sum += rate;
   rates.arrival_rate = std::min(
       rates.peer_rate_sum, ComputeLinkByteRate(view.nodes.at(view.self).receive_bits_per_second));

@@ -54,6 +54,14 @@ TEST(DivideEmbeddingWork, GivesFewerTextsToAPeerWithAModelTask) {
   EXPECT_LT(shares[1].text_count, shares[0].text_count);
 }
 
+TEST(DivideEmbeddingWork, PeersOnOneChannelShareItsRate) {
+  ClusterView view = BuildView(4);
+  view.nodes["1"].send_bits_per_second = 100e6;
+  view.nodes["2"].topology.channel = view.nodes["3"].topology.channel = {"wifi", 100e6};
+  auto counts = CountTextsByPeer(view, 300);
+  EXPECT_NEAR(counts["2"] + counts["3"], counts["1"], 1);
+}
+
 TEST(PlaceModelTask, PrefersAnIdlePeerThatEmbedsLittle) {
   ClusterView view = BuildView(5);
   view.nodes["1"].is_suspected = true;

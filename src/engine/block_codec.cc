@@ -65,20 +65,30 @@ class BlockCodec {
     }
   }
 
-  static bool DecodeBlock(const char* input, const BlockEncoding& encoding, const KvBlock& block,
-                          int first_row) {
-    if (encoding.HasClusters()) return DecodeClusters(input, encoding, block, first_row);
-    if (encoding.row_bit_count == 0) {
-      return DecodeMeans(input, encoding.segment_token_count, block, first_row);
+  static bool DecodeRows(const char* input, const BlockEncoding& encoding,
+                         std::span<QuantizedKvRow> rows, float* logit_biases) {
+    if (encoding.HasClusters()) {
+      for (size_t index = 0; index < rows.size(); ++index) {
+        const auto size = static_cast<uint8_t>(input[index]);
+        if (size == 0 || size > kBlockTokenCount) return false;
+        logit_biases[index] = GetLogitBias(size);
+      }
+      input += CountClusterSizeBytes(encoding);
+      return DecodeSegment(input, encoding.row_bit_count, rows);
     }
-    QuantizedKvRows rows;
-    const auto own_rows = std::span(rows).first(encoding.token_count);
-    const auto decode_cache_row = [&](QuantizedKvRow& row) { return DecodeCacheRow(input, row); };
-    const bool is_valid = encoding.row_bit_count == kCacheBitCount
-                              ? std::ranges::all_of(own_rows, decode_cache_row)
-                              : DecodeSegments(input, encoding, own_rows);
-    if (is_valid) WriteConsecutiveRows(block, first_row, rows, encoding.token_count);
-    return is_valid;
+    if (encoding.HasQuantizedRows()) {
+      for (size_t first = 0; first < rows.size(); first += encoding.segment_token_count) {
+        const size_t row_count =
+            std::min<size_t>(encoding.segment_token_count, rows.size() - first);
+        if (!DecodeSegment(input, encoding.row_bit_count, rows.subspan(first, row_count)))
+          return false;
+      }
+      return true;
+    }
+    if (encoding.row_bit_count == 0)
+      std::fill_n(logit_biases, rows.size(), GetLogitBias(encoding.segment_token_count));
+    return std::ranges::all_of(rows,
+                               [&](QuantizedKvRow& row) { return DecodeCacheRow(input, row); });
   }
 
  private:
@@ -159,60 +169,13 @@ class BlockCodec {
     }
   }
 
-  static bool DecodeDifference(const char*& input, const FloatRow& mean, int bit_count,
-                               FloatRow& row) {
-    const GaussianQuantizer& quantizer = GaussianQuantizer::Get(bit_count);
-    return quantizer.DecodeRow(input, mean.key, row.key) &&
-           quantizer.DecodeRow(input, mean.value, row.value);
-  }
-
-  static bool DecodeClusters(const char* input, const BlockEncoding& encoding, const KvBlock& block,
-                             int first_row) {
-    const char* sizes = std::exchange(input, input + CountClusterSizeBytes(encoding));
-    QuantizedKvRow quantized;
-    if (!DecodeCacheRow(input, quantized)) return false;
-    const FloatRow mean = Dequantize(quantized);
-    for (int index = 0; index < encoding.GetRowCount(); ++index) {
-      const auto size = static_cast<uint8_t>(sizes[index]);
-      FloatRow cluster_mean;
-      if (size == 0 || size > kBlockTokenCount ||
-          !DecodeDifference(input, mean, encoding.row_bit_count, cluster_mean)) {
-        return false;
-      }
-      Quantize(cluster_mean, quantized);
-      block.WriteQuantizedRow(first_row + index, quantized, GetLogitBias(size));
-    }
-    return true;
-  }
-
-  static bool DecodeMeans(const char* input, int segment_token_count, const KvBlock& block,
-                          int first_row) {
-    const float logit_bias = GetLogitBias(segment_token_count);
-    for (int index = 0; index < kBlockTokenCount / segment_token_count; ++index) {
-      QuantizedKvRow mean;
-      if (!DecodeCacheRow(input, mean)) return false;
-      block.WriteQuantizedRow(first_row + index, mean, logit_bias);
-    }
-    return true;
-  }
-
-  static bool DecodeSegments(const char* input, const BlockEncoding& encoding,
-                             std::span<QuantizedKvRow> rows) {
-    std::array<FloatRow, kBlockTokenCount> segment;
-    for (int first = 0; first < encoding.token_count; first += encoding.segment_token_count) {
-      const int row_count = std::min(encoding.segment_token_count, encoding.token_count - first);
-      QuantizedKvRow quantized_mean;
-      if (!DecodeCacheRow(input, quantized_mean)) return false;
-      const FloatRow mean = Dequantize(quantized_mean);
-      for (FloatRow& row : std::span(segment).first(row_count)) {
-        if (!DecodeDifference(input, mean, encoding.row_bit_count, row)) return false;
-      }
-      // A separate loop, so that the long dependency chains of several rows overlap.
-      for (int index = 0; index < row_count; ++index) {
-        Quantize(segment[index], rows[first + index]);
-      }
-    }
-    return true;
+  // Reads a mean, and each row's difference from it.
+  static bool DecodeSegment(const char*& input, int bit_count, std::span<QuantizedKvRow> rows) {
+    QuantizedKvRow quantized_mean;
+    if (!DecodeCacheRow(input, quantized_mean)) return false;
+    const FloatRow mean = Dequantize(quantized_mean);
+    return GaussianQuantizer::Get(bit_count).DecodeRows(input, kHeadSize,
+                                                        {mean.key.data(), mean.value.data()}, rows);
   }
 };
 
@@ -251,10 +214,28 @@ void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_s
   std::memcpy(output + byte_count, &checksum, sizeof(checksum));
 }
 
+bool BlockDecoder::DecodeRows(const char* input, const BlockEncoding& encoding, int first_row) {
+  const int row_count = encoding.GetRowCount();
+  row_mask_ |= UINT64_MAX >> (kKvBlockRowCount - row_count) << first_row;
+  return SelectCodec(head_size_, [&](auto codec) {
+    return codec.DecodeRows(input, encoding, std::span(rows_).subspan(first_row, row_count),
+                            &logit_biases_[first_row]);
+  });
+}
+
+void BlockDecoder::WriteRows(const KvBlock& block) const {
+  if (row_mask_ == UINT64_MAX) return block.WriteQuantizedRows(rows_, logit_biases_);
+  for (int row = 0; row < kKvBlockRowCount; ++row) {
+    if ((row_mask_ >> row & 1) != 0) block.WriteQuantizedRow(row, rows_[row], logit_biases_[row]);
+  }
+}
+
 bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
                  const KvBlock& block, int first_row) {
-  return SelectCodec(
-      head_size, [&](auto codec) { return codec.DecodeBlock(input, encoding, block, first_row); });
+  BlockDecoder decoder(head_size);
+  if (!decoder.DecodeRows(input, encoding, first_row)) return false;
+  decoder.WriteRows(block);
+  return true;
 }
 
 }  // namespace seqsplit

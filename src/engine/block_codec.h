@@ -21,9 +21,28 @@ namespace seqsplit {
 void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_size, char* output,
                  int first_row = 0);
 
-// Reads that many bytes and writes the rows that they represent to `block`, from `first_row` on:
-// one for each token, or one for each mean, with its count bias. Returns false if the bytes are
-// malformed.
+// Collects decoded rows of one attention block, because writing a whole block is much faster than
+// writing each row.
+class BlockDecoder {
+ public:
+  explicit BlockDecoder(int head_size) : head_size_(head_size) {}
+
+  // Reads ComputeEncodedBlockSize bytes and adds the rows that they represent, from `first_row` on:
+  // one for each token, or one for each mean, with its count bias. Returns false if the bytes are
+  // malformed.
+  [[nodiscard]] bool DecodeRows(const char* input, const BlockEncoding& encoding, int first_row);
+
+  // Writes the rows so far, and leaves the other rows of `block` unchanged.
+  void WriteRows(const KvBlock& block) const;
+
+ private:
+  int head_size_;
+  uint64_t row_mask_ = 0;
+  QuantizedKvRows rows_;
+  std::array<float, kKvBlockRowCount> logit_biases_{};
+};
+
+// Equals one DecodeRows, and WriteRows if that succeeds.
 [[nodiscard]] bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
                                const KvBlock& block, int first_row);
 

@@ -16,9 +16,12 @@ std::pair<int, int> GetBlockKey(const EncodedRows& rows) {
 
 }  // namespace
 
+bool EncodedRows::IsIntact(int head_size) const {
+  return SumWords(input, ComputeEncodedBlockSize(encoding, head_size)) == 0;
+}
+
 bool EncodedRows::DecodeInto(const KvBlock& block, int head_size) const {
-  return SumWords(input, ComputeEncodedBlockSize(encoding, head_size)) == 0 &&
-         seqsplit::DecodeBlock(input, encoding, head_size, block, first_row);
+  return IsIntact(head_size) && DecodeBlock(input, encoding, head_size, block, first_row);
 }
 
 std::vector<EncodedRows> EncodedContext::AddBlocks(const ModelShape& shape, const Plan& plan,
@@ -59,8 +62,14 @@ bool EncodedContext::DecodeBlock(int kv_head, int block_index, int head_size,
   int row_count = 0;
   for (const EncodedRows& rows : block_rows) row_count += rows.encoding.GetRowCount();
   if (row_count < kKvBlockRowCount) destination.Clear();
-  return std::ranges::all_of(
-      block_rows, [&](const EncodedRows& rows) { return rows.DecodeInto(destination, head_size); });
+  BlockDecoder decoder(head_size);
+  for (const EncodedRows& rows : block_rows) {
+    // The checksum comes second, so that the wait for memory overlaps the decoding.
+    if (!decoder.DecodeRows(rows.input, rows.encoding, rows.first_row) || !rows.IsIntact(head_size))
+      return false;
+  }
+  decoder.WriteRows(destination);
+  return true;
 }
 
 }  // namespace seqsplit

@@ -13,6 +13,7 @@ namespace seqsplit {
 
 // One KV head of one EncodedBlock, and the rows of the attention block to which it decodes.
 struct EncodedRows {
+  bool IsIntact(int head_size) const;
   // Returns false if the bytes are malformed or fail their checksum.
   [[nodiscard]] bool DecodeInto(const KvBlock& block, int head_size) const;
 

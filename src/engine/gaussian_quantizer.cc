@@ -7,9 +7,8 @@
 #include <numeric>
 #include <vector>
 
-#include "kernels/kv_block.h"
+#include "kernels/level_rows.h"
 #include "kernels/portable_math.h"
-#include "kernels/row_operations.h"
 
 namespace seqsplit {
 namespace {
@@ -73,6 +72,8 @@ GaussianQuantizer::GaussianQuantizer(int bit_count) : bit_count_(bit_count) {
       cell_codes_[cell] = code;
     }
   }
+  for (size_t code = level_count; code < levels_.size(); ++code)
+    levels_[code] = levels_[code % level_count];
 }
 
 void GaussianQuantizer::EncodeRow(std::span<const float> values, char*& output) const {
@@ -109,15 +110,21 @@ void GaussianQuantizer::EncodeRow(std::span<const float> values, char*& output) 
   output = std::copy_n(packed.data(), packed_size, output + sizeof(scale_bits));
 }
 
-bool GaussianQuantizer::DecodeRow(const char*& input, std::span<const float> offsets,
-                                  std::span<float> values) const {
-  uint16_t scale_bits = 0;
-  std::memcpy(&scale_bits, input, sizeof(scale_bits));
-  input += sizeof(scale_bits);
-  const auto scale = std::bit_cast<float>(uint32_t{scale_bits} << 16);
-  DequantizeLevels(input, bit_count_, levels_, scale, offsets, values);
-  input += values.size() / kGroupSize * bit_count_;
-  return IsValidScale(scale);
+bool GaussianQuantizer::DecodeRows(const char*& input, int head_size,
+                                   std::array<const float*, 2> offsets,
+                                   std::span<QuantizedKvRow> rows) const {
+  const char* codes = input + sizeof(uint16_t);
+  const int stride = int{sizeof(uint16_t)} + head_size / kGroupSize * bit_count_;
+  std::array<float, 2 * kKvBlockRowCount> scales;
+  for (size_t index = 0; index < 2 * rows.size(); ++index, input += stride) {
+    uint16_t scale_bits = 0;
+    std::memcpy(&scale_bits, input, sizeof(scale_bits));
+    scales[index] = std::bit_cast<float>(uint32_t{scale_bits} << 16);
+    if (!IsValidScale(scales[index])) return false;
+  }
+  RequantizeLevelRows({codes, stride, bit_count_, head_size, levels_, scales.data(), offsets},
+                      rows);
+  return true;
 }
 
 }  // namespace seqsplit

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "kernels/kv_block.h"
+
 namespace seqsplit {
 
 // Quantises rows of roughly normal values to Lloyd-Max levels, with one bfloat16 scale a row. A row
@@ -18,10 +20,11 @@ class GaussianQuantizer {
   // Writes the encoding of `values` and advances `output`.
   void EncodeRow(std::span<const float> values, char*& output) const;
 
-  // Writes offsets + decoded values to `values` and advances `input`. Returns false if the scale is
-  // out of range.
-  [[nodiscard]] bool DecodeRow(const char*& input, std::span<const float> offsets,
-                               std::span<float> values) const;
+  // Reads a key and a value for each of at most kKvBlockRowCount `rows`, adds their `offsets`,
+  // rounds them to cache precision and advances `input`. Returns false if a scale is out of range.
+  [[nodiscard]] bool DecodeRows(const char*& input, int head_size,
+                                std::array<const float*, 2> offsets,
+                                std::span<QuantizedKvRow> rows) const;
 
  private:
   // Standardised values in [-4, 4) are looked up in a grid of this many cells.
@@ -29,7 +32,7 @@ class GaussianQuantizer {
   static constexpr float kCellsPerUnit = 512;
 
   int bit_count_;
-  std::array<float, 128> levels_{};
+  std::array<float, 128> levels_{};  // As in LevelRows.
   std::array<uint8_t, kCellCount> cell_codes_{};
 };
 

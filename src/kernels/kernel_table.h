@@ -8,6 +8,7 @@
 
 #include "kernels/encoder_operations.h"
 #include "kernels/layouts.h"
+#include "kernels/level_rows.h"
 #include "kernels/linear.h"
 
 namespace seqsplit {
@@ -60,8 +61,11 @@ struct KernelTable {
   float (*quantize_activations)(std::span<const float> values, const float* next_values,
                                 const QuantizeOptions& options, float* scratch,
                                 const ActivationCodes& row);
-  void (*add_levels)(const char* codes, int bit_count, const float* levels, float scale,
-                     const float* offsets, std::span<float> values);
+  void (*requantize_levels)(const LevelRows& input, std::span<QuantizedKvRow> rows);
+  // Writes the codes and the keys' offset corrections. `word_sums` receives what each row's codes
+  // add to SumWords of the block.
+  void (*write_block_codes)(const QuantizedKvRows& rows, int head_size, const KvBlockLayout& block,
+                            uint32_t* word_sums);
 
   uint32_t (*sum_words)(const void* data, size_t byte_count);
 

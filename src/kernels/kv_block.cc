@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "kernels/checksum.h"
+#include "kernels/kernel_table.h"
 #include "kernels/layouts.h"
 #include "kernels/row_operations.h"
 
@@ -47,25 +48,22 @@ uint32_t SumRowCodes(const QuantizedKvRow& source, int head_size, int row) {
   return key_sum + (value_sum << 8 * (GetValueDepth(row) % kStepDepth));
 }
 
-// Writes everything of the row except its value codes.
-void WriteKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
-                       const QuantizedKvRow& source, float logit_bias) {
-  KvBlockHeader& header = *layout.header;
-  const std::span<const int8_t> key_codes(source.key_codes, head_size);
+// Writes the rest of a row whose codes and offset correction are written. The codes add
+// `code_word_sum` to SumWords of the block.
+void WriteScales(KvBlockHeader& header, int row, const QuantizedKvRow& source, float logit_bias,
+                 uint32_t code_word_sum) {
   const float value_scale = std::max(source.value_scale, kMinValueScale);
   header.keys.scales[row] = source.key_scale;
-  header.keys.offset_corrections[row] = ComputeOffsetCorrection(key_codes);
   header.value_scales[row] = source.value_scale;
   header.inverse_value_scales[row] = 1 / value_scale;
   header.exponent_biases[row] =
       logit_bias * std::numbers::log2e_v<float> + ComputeLog2(value_scale);
-  uint32_t sum = SumRowCodes(source, head_size, row) + header.keys.offset_corrections[row];
+  uint32_t sum = code_word_sum + header.keys.offset_corrections[row];
   for (const float field : {source.key_scale, source.value_scale, header.inverse_value_scales[row],
                             header.exponent_biases[row]}) {
     sum += std::bit_cast<uint32_t>(field);
   }
   header.row_checksums[row] = -sum;
-  WritePanelColumn(key_codes, row, layout.keys);
 }
 
 void ReadKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
@@ -105,7 +103,10 @@ void KvBlock::WriteRow(int row, std::span<const float> key, std::span<const floa
 
 void KvBlock::WriteQuantizedRow(int row, const QuantizedKvRow& source, float logit_bias) const {
   const KvBlockLayout layout(data_, head_size_);
-  WriteKeyAndScales(layout, head_size_, row, source, logit_bias);
+  const std::span<const int8_t> key_codes(source.key_codes, head_size_);
+  WritePanelColumn(key_codes, row, layout.keys);
+  layout.header->keys.offset_corrections[row] = ComputeOffsetCorrection(key_codes);
+  WriteScales(*layout.header, row, source, logit_bias, SumRowCodes(source, head_size_, row));
   for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
     int8_t* destination = FindValueRow(layout, row, panel);
 #pragma GCC unroll 16
@@ -137,27 +138,18 @@ QuantizedKvRow KvBlock::ReadQuantizedRow(int row) const {
   return result;
 }
 
-// A step of values interleaves kStepDepth rows, which the compiler does with vector shuffles.
-void KvBlock::WriteQuantizedRows(const QuantizedKvRows& source) const {
+void KvBlock::WriteQuantizedRows(const QuantizedKvRows& source,
+                                 std::span<const float> logit_biases) const {
   const KvBlockLayout layout(data_, head_size_);
+  std::array<uint32_t, kKvBlockRowCount> word_sums;
+  GetKernelTable().write_block_codes(source, head_size_, layout, word_sums.data());
   for (int row = 0; row < kKvBlockRowCount; ++row) {
-    WriteKeyAndScales(layout, head_size_, row, source[row], 0);
-  }
-  for (int panel = 0; panel < head_size_ / kPanelWidth; ++panel) {
-    for (int row = 0; row < kValueStepCount; ++row) {
-      int8_t* step = FindValueRow(layout, row, panel);
-#pragma GCC ivdep
-      for (int column = 0; column < kPanelWidth; ++column) {
-#pragma GCC unroll 4
-        for (int depth = 0; depth < kStepDepth; ++depth) {
-          step[column * kStepDepth + depth] =
-              source[row + depth * kValueStepCount].value_codes[panel * kPanelWidth + column];
-        }
-      }
-    }
+    WriteScales(*layout.header, row, source[row], logit_biases.empty() ? 0 : logit_biases[row],
+                word_sums[row]);
   }
 }
 
+// A step of values interleaves kStepDepth rows, which the compiler separates with vector shuffles.
 void KvBlock::ReadQuantizedRows(QuantizedKvRows& destination) const {
   const KvBlockLayout layout(data_, head_size_);
   for (int row = 0; row < kKvBlockRowCount; ++row) {

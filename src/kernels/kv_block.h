@@ -49,8 +49,10 @@ class KvBlock {
   void ReadRow(int row, std::span<float> key, std::span<float> value) const;
   QuantizedKvRow ReadQuantizedRow(int row) const;
 
-  // Equal to WriteQuantizedRow without a bias, and to ReadQuantizedRow, for every row, but faster.
-  void WriteQuantizedRows(const QuantizedKvRows& source) const;
+  // Equal to WriteQuantizedRow and ReadQuantizedRow for every row, but faster. `logit_biases` is
+  // empty or has one element for each row.
+  void WriteQuantizedRows(const QuantizedKvRows& source,
+                          std::span<const float> logit_biases = {}) const;
   void ReadQuantizedRows(QuantizedKvRows& destination) const;
 
   // Returns whether the block passes its checksum.

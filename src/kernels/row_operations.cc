@@ -23,11 +23,6 @@ float QuantizeRow(std::span<const float> values, std::span<int8_t> codes) {
   return GetKernelTable().quantize_row(values, /*code_offset=*/0, codes.data());
 }
 
-void DequantizeLevels(const char* codes, int bit_count, std::span<const float, 128> levels,
-                      float scale, std::span<const float> offsets, std::span<float> values) {
-  GetKernelTable().add_levels(codes, bit_count, levels.data(), scale, offsets.data(), values);
-}
-
 void ExponentiateRow(std::span<float> values) { GetKernelTable().exponentiate_row(values); }
 
 }  // namespace seqsplit

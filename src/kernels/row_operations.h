@@ -27,11 +27,6 @@ void ApplySoftCap(std::span<float> values, float cap);
 // to `codes`. The size is a multiple of 64.
 float QuantizeRow(std::span<const float> values, std::span<int8_t> codes);
 
-// values[i] = offsets[i] + scale * levels[code i]. The codes have `bit_count` bits each, 2 to 7,
-// and are packed from the lowest bit up. The size is a multiple of 64.
-void DequantizeLevels(const char* codes, int bit_count, std::span<const float, 128> levels,
-                      float scale, std::span<const float> offsets, std::span<float> values);
-
 // values[i] = e^values[i], with a relative error below 1e-5; 0 for values below -87. Any size.
 void ExponentiateRow(std::span<float> values);
 

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "kernels/level_rows.h"
 #include "kernels/rope.h"
 #include "kernels/test_support.h"
 
@@ -34,9 +35,10 @@ TEST(RowOperationsTest, RotationMatchesTheSylvesterMatrix) {
 
 TEST(RowOperationsTest, DequantizesLevelsOfEveryWidth) {
   constexpr size_t kValueCount = 128;
-  const std::vector<float> levels = GenerateNormalValues(128, 1);
   const std::vector<float> offsets = GenerateNormalValues(kValueCount, 2);
   for (int bit_count = 2; bit_count <= 7; ++bit_count) {
+    std::vector<float> levels = GenerateNormalValues(128, 1);
+    for (int code = 0; code < 128; ++code) levels[code] = levels[code % (1 << bit_count)];
     std::vector<char> codes(kValueCount * bit_count / 8);
     std::vector<float> expected(kValueCount);
     for (size_t index = 0; index < kValueCount; ++index) {
@@ -47,11 +49,30 @@ TEST(RowOperationsTest, DequantizesLevelsOfEveryWidth) {
       }
       expected[index] = offsets[index] + 0.3F * levels[code];
     }
-    const auto dequantize = [&](std::span<float> values) {
-      DequantizeLevels(codes.data(), bit_count, std::span(levels).first<128>(), 0.3F, offsets,
-                       values);
+    std::vector<int8_t> expected_codes(kValueCount);
+    const float expected_scale = QuantizeRow(expected, expected_codes);
+    for (size_t index = 0; index < kValueCount; ++index)
+      expected[index] = expected_scale * expected_codes[index];
+    const auto requantize_last_value = [&] {
+      std::vector<QuantizedKvRow> rows(9);
+      const std::vector<float> scales(2 * rows.size(), 0.3F);
+      RequantizeLevelRows({codes.data(),
+                           /*stride=*/0,
+                           bit_count,
+                           kValueCount,
+                           std::span(levels).first<128>(),
+                           scales.data(),
+                           {offsets.data(), offsets.data()}},
+                          rows);
+      std::vector<float> values(kValueCount);
+      for (size_t index = 0; index < kValueCount; ++index) {
+        values[index] = rows.back().value_scale * rows.back().value_codes[index];
+        EXPECT_EQ(rows.front().key_scale * rows.front().key_codes[index], values[index]);
+      }
+      return values;
     };
-    EXPECT_EQ(ApplyToCopy(offsets, dequantize), expected) << bit_count << " bits";
+    EXPECT_EQ(ComputeOnEveryInstructionSet(requantize_last_value), expected)
+        << bit_count << " bits";
   }
 }
 

@@ -35,6 +35,11 @@ SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
   std::memcpy(destination, &bytes, kLaneCount);
 }
 
+SEQSPLIT_INLINE Floats LookUpLanes(Floats table, Words indices) {
+  indices %= kLaneCount;
+  return Floats{table[indices[0]], table[indices[1]], table[indices[2]], table[indices[3]]};
+}
+
 SEQSPLIT_INLINE Floats LookUp32(const float* table, Words indices) {
   indices %= 32;
   return Floats{table[indices[0]], table[indices[1]], table[indices[2]], table[indices[3]]};

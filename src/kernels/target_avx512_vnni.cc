@@ -31,6 +31,10 @@ SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
                   _mm512_maskz_cvtepi32_epi8(0xffff, reinterpret_cast<__m512i>(words)));
 }
 
+SEQSPLIT_INLINE Floats LookUpLanes(Floats table, Words indices) {
+  return _mm512_maskz_permutexvar_ps(0xffff, reinterpret_cast<__m512i>(indices), table);
+}
+
 SEQSPLIT_INLINE Floats LookUp32(const float* table, Words indices) {
   return _mm512_permutex2var_ps(_mm512_loadu_ps(table), reinterpret_cast<__m512i>(indices),
                                 _mm512_loadu_ps(table + 16));

@@ -28,6 +28,8 @@ SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
   *destination = static_cast<int8_t>(words[0]);
 }
 
+SEQSPLIT_INLINE Floats LookUpLanes(Floats table, Words /*indices*/) { return table; }
+
 SEQSPLIT_INLINE Floats LookUp32(const float* table, Words indices) {
   return Floats{table[indices[0] % 32]};
 }

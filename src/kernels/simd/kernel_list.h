@@ -3,6 +3,7 @@
 // Instantiates every algorithm over the layer that the including file has defined (see prelude.h).
 
 #include "kernels/simd/attention_kernels.h"
+#include "kernels/simd/block_kernels.h"
 #include "kernels/simd/encoder_kernels.h"
 #include "kernels/simd/level_kernels.h"
 #include "kernels/simd/limit_kernels.h"
@@ -23,7 +24,8 @@ constexpr KernelTable kKernelList = {
     .rotate_heads = RotateHeads,
     .quantize_row = QuantizeValues,
     .quantize_activations = QuantizeActivations,
-    .add_levels = AddLevels,
+    .requantize_levels = RequantizeLevels,
+    .write_block_codes = WriteBlockCodes,
     .sum_words = ComputeWordSum,
     .multiply_panels = MultiplyPanels,
     .multiply_interleaved_panels = kSumsIn16Bits ? nullptr : MultiplyInterleavedPanels,

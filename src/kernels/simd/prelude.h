@@ -18,6 +18,7 @@
 //   Max(a, b)                         a > b ? a : b.
 //   HideValue(v)                      Makes the compiler compute v, and forget what it is.
 //   StoreLowBytes(words, destination) Stores the lowest byte of each lane.
+//   LookUpLanes(vector, indices)      vector[index % kLaneCount] in each lane.
 //   LookUp32(table, indices)          table[index % 32] in each lane.
 //   GetLaneMask(comparison)           One bit for each true lane.
 //   AddSignedProducts(sums, l, r)     Adds the four byte products of each lane, without saturation.

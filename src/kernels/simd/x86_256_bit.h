@@ -22,6 +22,10 @@ SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {
                                                   _mm256_extracti128_si256(bytes, 1)));
 }
 
+SEQSPLIT_INLINE Floats LookUpLanes(Floats table, Words indices) {
+  return _mm256_permutevar8x32_ps(table, reinterpret_cast<__m256i>(indices));
+}
+
 SEQSPLIT_INLINE Floats LookUp32(const float* table, Words indices) {
   Floats quarters[4];
   SEQSPLIT_UNROLL for (int quarter = 0; quarter < 4; ++quarter) {

@@ -26,7 +26,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | Ticks and crosses between two lines | A chart's markers are in no line either ([tick-between-lines-lost-silently.md](tick-between-lines-lost-silently.md)) |
 | A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
-| The memory beside the budget | The documented limit of 1,400,000 log probabilities takes about 150 MiB on a gateway that also generates them, and bodies take up to 128 MiB. One quota for all needs lower limits ([request-bodies-exceeded-memory.md](request-bodies-exceeded-memory.md)) |
 | An amount that a tracked change covers in part; a superscript | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. Fourteen simulated runs with a crash just after a restart did not give the 14 to 24 s of real machines: the pauses were under 2.1 s, and 4.8 s when the standby had returned 1 s earlier without files |
@@ -50,4 +49,4 @@ So wider activations or finer scales do not reach the test's limit of 0.003, and
 - A slow takeover by a machine that has just restarted: in two simulated runs with 20 sessions, it had complete copies, and no pause exceeded 1.5 s.
 - Calibration reserves each run against the free budget, and drops it when requests need that memory. With a budget of 768 MB, two prompts at the context limit during a calibration
   peaked at 761 MB resident, against a bound of 1,160 MB.
-- The excess memory with two machines off, the stalls with a full cache, and the pause on a falling link: see [their tests](real-machine-issues.md).
+- The excess memory with two machines off and the pause on a falling link: see [their tests](real-machine-issues.md).

@@ -20,7 +20,7 @@ The tokenizer also passes its pieces on in batches, because a list of all took 6
 | A text file of 1.9 MB | 405 MiB | 159 MiB |
 | 4.1 million letters without a space | 828 MiB | 132 to 259 MiB in three runs |
 
-**Still open.** The embeddings' cache, schemas and log probabilities have limits of their own in the same 256 MB. A node with a full cache that reaches several at once can exceed it, as `tests/known_bugs/test_known_memory.py` shows.
+The quotas of embeddings, schemas and log probabilities later came under [the same bound](../one-memory-bound.md).
 
 **Cost.** Bursts are refused sooner: 31 of the 72 contracts were tokenised (before, all), and 13 of the files (53). Waiting flex files have 72 MiB instead of 128, and a full queue refuses at once.
 A flex request is parsed twice, and one with files three times.

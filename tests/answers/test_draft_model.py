@@ -8,6 +8,7 @@ import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
 from local_cluster import reserve_port, run_seqsplit, wait_until
 from models.test_model_change import save_chat_model
+from recovery.test_full_cache import WIDE_MODEL, build_body, open_admitted_request
 from tiny_checkpoints import build_model
 
 MODEL = "random:tiny,positions=16384"
@@ -100,6 +101,27 @@ def test_draft_model_takes_its_memory_from_a_budget_that_is_large_enough(
     assert failed["memory_budget_bytes"] == loaded["memory_budget_bytes"]
     small = start_node("small", draft_directory, 128, "insufficient_memory")
     assert small["memory_budget_bytes"] > small["memory_bytes"] > 0
+
+
+def test_draft_model_is_unloaded_for_a_session_and_returns(
+    start_cluster, draft_directory, monkeypatch
+):
+    monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{reserve_port()}")
+    flags = ("--borrow-calibration", "--selection-floor", 0.85, "--accuracy-floor", 1)
+    cluster = start_cluster(
+        *flags, *ENCODER_FLAGS, "--memory-budget-mb", 256, model=WIDE_MODEL, node_count=2
+    )
+    node = cluster.describe_new_node(
+        "large", *ENCODER_FLAGS, "--draft-model", draft_directory, "--memory-budget-mb", 256
+    )
+    cluster.start_node(node)
+    wait_for_draft_state(node, "loaded")
+    wait_until(node.is_ready)
+    token_limit = node.request_json("/v1/models")["data"][0]["max_model_len"]
+    with open_admitted_request(node, build_body(0, token_limit - 64, 64)) as response:
+        assert json.load(response)["usage"]["completion_tokens"] == 64
+    assert "the draft model is unloaded" in cluster.log_path.read_text()
+    wait_for_draft_state(node, "loaded")
 
 
 def test_expansion_selects_the_clause_for_a_german_request(start_cluster, table_flags):

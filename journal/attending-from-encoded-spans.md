@@ -65,5 +65,5 @@ Each block took 5 µs to decode. These are the minimum times for one block of 64
 
 I had expected the transposition to be a third of the time. A block has 1,024 vectors of about 15 operations, so about 1 µs should be possible.
 
-In the [published benchmark](../docs/internals/memory.md#twenty-five-whole-contracts), the fastest steps took 79 and 97 ms with the first version, and 61 and 71 ms now.
-That is 7 µs a block, so the host's other load or the wait for memory costs more than the decoding. Prefetching the next block is untried.
+In the [published benchmark](../docs/internals/memory.md#twenty-five-whole-contracts), the fastest steps took 79 and 97 ms with the first version, 48 to 71 ms with these kernels, and 44 and 74 ms with a prefetch of the next block.
+The host's load hides that last gain. In a profile, the functions that first read a block fell from 25% to 15% of the samples.

@@ -5,6 +5,7 @@
 
 #include "engine/block_codec.h"
 #include "kernels/checksum.h"
+#include "kernels/prefetch.h"
 #include "plan/mask.h"
 
 namespace seqsplit {
@@ -12,6 +13,12 @@ namespace {
 
 std::pair<int, int> GetBlockKey(const EncodedRows& rows) {
   return {rows.kv_head, rows.block_index};
+}
+
+void PrefetchRows(const EncodedRows& rows, int head_size) {
+  const size_t byte_count = ComputeEncodedBlockSize(rows.encoding, head_size);
+  for (size_t offset = 0; offset < byte_count; offset += kCacheLineByteCount)
+    PrefetchLine(rows.input + offset);
 }
 
 }  // namespace
@@ -64,7 +71,9 @@ bool EncodedContext::DecodeBlock(int kv_head, int block_index, int head_size,
   if (row_count < kKvBlockRowCount) destination.Clear();
   BlockDecoder decoder(head_size);
   for (const EncodedRows& rows : block_rows) {
-    // The checksum comes second, so that the wait for memory overlaps the decoding.
+    // Attention loads a head's blocks in ascending order, and they lie in different pages.
+    const size_t next_index = &rows - rows_.data() + block_rows.size();
+    if (next_index < rows_.size()) PrefetchRows(rows_[next_index], head_size);
     if (!decoder.DecodeRows(rows.input, rows.encoding, rows.first_row) || !rows.IsIntact(head_size))
       return false;
   }

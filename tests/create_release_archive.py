@@ -30,9 +30,9 @@ def create_items(cluster):
     for name, body in bodies.items():
         headers = {"Idempotency-Key": name}
         ids[name] = node.request_json(CHAT_PATH, body, headers=headers, **options)["id"]
-    for name in ("unfinished", "cancelled"):
+    for name, prompt in {"unfinished": "unfinished " * 1100, "cancelled": "cancelled"}.items():
         with node.open_url(
-            CHAT_PATH, build_chat_body(name, 30000, stream=True), **options
+            CHAT_PATH, build_chat_body(prompt, 20000, stream=True), **options
         ) as stream:
             ids[name] = list(itertools.islice(read_events(stream), 3))[0]["id"]
     node.request_json(f"/v1/records/{ids['cancelled']}/cancel", {}, **options)
@@ -47,7 +47,8 @@ def create_items(cluster):
     replies = {
         path: node.request_json(path, **options) for path in [*paths, "/v1/records", "/v1/me"]
     }
-    assert replies[f"/v1/records/{ids['lossy']}"]["calibrated_accuracy"] < 1
+    for name in ("lossy", "unfinished"):
+        assert replies[f"/v1/records/{ids[name]}"]["calibrated_accuracy"] < 1
     assert replies[f"/v1/records/{ids['unfinished']}"]["state"] == "in_progress"
     return {"keys": keys, "ids": ids, "bodies": bodies, "replies": replies}
 

@@ -5,6 +5,7 @@ create_release_archive.py wrote the archives with the builds of a6120b4 (records
 """
 
 import contextlib
+import hashlib
 import json
 import shutil
 from pathlib import Path
@@ -24,6 +25,16 @@ for_release_0_1 = pytest.mark.parametrize(
 )
 
 
+def replace_address(state_file, old_address, new_address):
+    """A state file of format version 2 ends with the SHA-256 of its other bytes."""
+    contents = state_file.read_bytes()
+    has_checksum = contents.endswith(hashlib.sha256(contents[:-32]).digest())
+    contents = contents.replace(old_address.encode(), new_address.encode())
+    if has_checksum:
+        contents = contents[:-32] + hashlib.sha256(contents[:-32]).digest()
+    state_file.write_bytes(contents)
+
+
 @contextlib.contextmanager
 def unpack_cluster(directory, archive_name):
     """Returns a cluster of stopped nodes, and what the earlier release answered."""
@@ -38,10 +49,7 @@ def unpack_cluster(directory, archive_name):
             shutil.rmtree(node.data_dir)
             state_file = (directory / node.id).rename(node.data_dir) / "state"
             for address, peer in zip(expected["peer_addresses"], cluster.nodes, strict=True):
-                new_address = peer.get_option("--peer-listen").encode()
-                state_file.write_bytes(
-                    state_file.read_bytes().replace(address.encode(), new_address)
-                )
+                replace_address(state_file, address, peer.get_option("--peer-listen"))
             # Without seeds, only the state file names the peers.
             while "--seed" in node.command:
                 index = node.command.index("--seed")

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "kernels/kernel_table.h"
+#include "kernels/seven_bit_kernels.h"
 #include "kernels/test_support.h"
 
 namespace seqsplit {
@@ -11,13 +12,15 @@ namespace {
 // A SwiGLU product with seeded operands.
 class GatedProduct {
  public:
-  GatedProduct(ThreadPool& pool, int row_count, const PackedShape& shape)
+  GatedProduct(ThreadPool& pool, int row_count, const PackedShape& shape,
+               int seven_bit_row_count = 0)
       : pool_(pool),
         gate_(PackWeights(shape, 1)),
         up_(PackWeights(shape, 2)),
         values_(row_count * shape.output_count),
         output_(values_.data(), row_count, shape.output_count) {
     const std::vector<float> input = GenerateNormalValues(row_count * shape.input_count, 3);
+    input_.SetPrecisions(std::vector(seven_bit_row_count, RowPrecision::kSevenBits));
     input_.Quantize(pool, {input.data(), row_count, shape.input_count});
     EXPECT_TRUE(MultiplyOnPool());
     expected_values_ = values_;
@@ -31,6 +34,7 @@ class GatedProduct {
   LinearTask GetTask() const {
     return {.input_codes = input_.GetCodes(),
             .input_scales = input_.GetScales().data(),
+            .row_terms = input_.GetRowTerms().data(),
             .weights = &up_.GetMatrix(),
             .gate = &gate_.GetMatrix(),
             .end_panel = GetPanelCount(up_.GetMatrix().shape),
@@ -108,6 +112,24 @@ TEST(InterleavedProductTest, BothProductsKeepTheirBits) {
   });
 }
 
+TEST(InterleavedProductTest, SevenBitForegroundInterleavesEveryTask) {
+  ThreadPool pool(1);
+  RunOnInterleavingInstructionSets([&] {
+    for (int index = 0; index < std::ssize(ListSevenBitKernels()); ++index) {
+      ForceSevenBitKernel(index);
+      GatedProduct foreground(pool, 101, {70, 1088}, /*seven_bit_row_count=*/101);
+      for (const int row_count : {1, 7}) {
+        GatedProduct interleaved(pool, row_count, {100, 576});
+        PanelTasks tasks(interleaved.GetTask());
+        EXPECT_TRUE(GetSelectedSevenBitKernel().multiply_panels(foreground.GetTask(), &tasks));
+        EXPECT_EQ(tasks.checksum_results, std::vector<bool>(tasks.panel_count, true));
+        foreground.ExpectUnchangedOutput();
+        interleaved.ExpectUnchangedOutput();
+      }
+    }
+  });
+}
+
 TEST(InterleavedProductTest, EachProductReportsItsOwnMemoryError) {
   ThreadPool pool(1);
   RunOnInterleavingInstructionSets([&] {
@@ -127,10 +149,11 @@ TEST(InterleavedProductTest, EachProductReportsItsOwnMemoryError) {
 }
 
 TEST(InterleavedProductTest, BackgroundTaskAndForegroundShareThreads) {
-  for (const int thread_count : {2, 4}) {
+  for (const auto [thread_count, foreground_seven_bit_count, background_seven_bit_count] :
+       {std::array{2, 0, 0}, {4, 0, 0}, {4, 150, 0}, {2, 200, 1}}) {
     ThreadPool pool(thread_count);
-    GatedProduct foreground(pool, 200, {1024, 1024});
-    GatedProduct background(pool, 1, {2048, 1024});
+    GatedProduct foreground(pool, 200, {1024, 1024}, foreground_seven_bit_count);
+    GatedProduct background(pool, 1, {2048, 1024}, background_seven_bit_count);
     std::atomic<int> foreground_count = 0;
     pool.SetBackgroundThreadCount(thread_count / 2);
     pool.StartBackgroundTask([&] {

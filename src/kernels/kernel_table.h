@@ -20,6 +20,7 @@ inline constexpr int kMaxTaskRowCount = 288;
 struct LinearTask {
   ActivationCodes input_codes;
   const float* input_scales = nullptr;
+  const int32_t* row_terms = nullptr;  // The results of SevenBitKernel::prepare_row.
   const PackedMatrix* weights = nullptr;
   // If set, the task is MultiplyGated with `weights` as the up projection, and ignores `options`.
   const PackedMatrix* gate = nullptr;
@@ -41,6 +42,15 @@ class InterleavedTasks {
   virtual void FinishTask(bool is_intact) = 0;
 };
 
+// One way to multiply rows of RowPrecision::kSevenBits.
+struct SevenBitKernel {
+  const char* name;
+  // Converts a quantised row to this kernel's form. Returns the term that it adds to each output.
+  int32_t (*prepare_row)(const ActivationCodes& row, int code_count);
+  // Returns whether the panels passed their checksums. `interleaved_tasks` may be null.
+  bool (*multiply_panels)(const LinearTask& task, InterleavedTasks* interleaved_tasks);
+};
+
 struct KernelTable {
   // The offset that the left-hand codes of signed products carry.
   int code_offset;
@@ -59,8 +69,8 @@ struct KernelTable {
   // `values`.
   float (*quantize_row)(std::span<const float> values, int code_offset, int8_t* codes);
   float (*quantize_activations)(std::span<const float> values, const float* next_values,
-                                const QuantizeOptions& options, float* scratch,
-                                const ActivationCodes& row);
+                                const QuantizeOptions& options, RowPrecision precision,
+                                float* scratch, const ActivationCodes& row);
   void (*requantize_levels)(const LevelRows& input, std::span<QuantizedKvRow> rows);
   // Writes the codes and the keys' offset corrections. `word_sums` receives what each row's codes
   // add to SumWords of the block.
@@ -73,6 +83,7 @@ struct KernelTable {
   bool (*multiply_panels)(const LinearTask& task);
   // Null if the instruction set's product has no tiles on registers.
   bool (*multiply_interleaved_panels)(const LinearTask& task, InterleavedTasks& interleaved_tasks);
+  std::span<const SevenBitKernel> seven_bit_kernels;  // Not empty.
 
   bool (*fold_causal_block)(const QueryArrays& queries, const KvBlock& block,
                             const CausalMask& mask, const SoftmaxArrays& softmax);
@@ -107,6 +118,9 @@ inline int GetPartialFloatCount(const QueryArrays& queries) {
 
 // Returns the table of GetInstructionSet().
 const KernelTable& GetKernelTable();
+
+// Returns one of that table's kernels; see seven_bit_kernels.h.
+const SevenBitKernel& GetSelectedSevenBitKernel();
 
 // Each exists only on its architecture.
 extern const KernelTable kAvx512VnniKernels;

@@ -20,6 +20,7 @@ inline constexpr int kPanelWidth = 64;
 inline constexpr int kStepDepth = 4;
 inline constexpr int kStepByteCount = kPanelWidth * kStepDepth;
 inline constexpr int kMaxCode = 127;
+inline constexpr int kMaxSevenBitCode = 64;
 
 // VNNI multiplies unsigned by signed bytes, so there the left-hand codes carry this offset.
 inline constexpr int kUnsignedCodeOffset = 128;
@@ -81,6 +82,8 @@ struct alignas(64) ShortSumSegment {
       wide_initial_sums[kSegmentStepCount / kShortSumStepCount];  // The sum of both, in 32 bits.
   // How many overflows lie before the end of each kMinChunkStepCount steps.
   uint16_t overflow_ends[kSegmentStepCount / kMinChunkStepCount];
+  // A 7-bit row has only `codes` and this: see simd/seven_bit_short_sum_tiles.h.
+  uint32_t wide_group_mask;
   Overflow overflows[2 * kSegmentStepCount];
 };
 

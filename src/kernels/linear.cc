@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <vector>
 
 #include "base/integer_math.h"
@@ -67,22 +68,40 @@ std::vector<TaskRange> ListTasks(const ThreadPool& pool, int row_count, int pane
   return tasks;
 }
 
+// Returns the runs of rows of one precision, the longest first.
+std::vector<TaskRange> SplitByPrecision(const QuantizedActivations& input, const TaskRange& range) {
+  std::vector<TaskRange> parts;
+  for (int row = range.first_row; row < range.end_row; ++row) {
+    if (parts.empty() || input.GetPrecision(row) != input.GetPrecision(row - 1)) {
+      parts.push_back({row, row, range.first_panel, range.end_panel});
+    }
+    ++parts.back().end_row;
+  }
+  std::ranges::sort(parts, std::greater(),
+                    [](const TaskRange& part) { return part.end_row - part.first_row; });
+  return parts;
+}
+
 // The Task of ThreadPool::RunProductLoop.
 struct Product {
-  LinearTask GetTask(int index) const {
-    const auto [first_row, end_row, first_panel, end_panel] = ranges[index];
+  LinearTask BuildTask(const TaskRange& range) const {
+    const auto [first_row, end_row, first_panel, end_panel] = range;
     LinearTask task = whole;
-    task.input_codes = whole.input_codes.SliceRows(first_row, end_row - first_row);
-    task.input_scales += first_row;
+    task.input_codes = input.GetCodes().SliceRows(first_row, end_row - first_row);
+    task.input_scales = input.GetScales().data() + first_row;
+    task.row_terms = input.GetRowTerms().data() + first_row;
     task.output = whole.output.SliceRows(first_row, end_row - first_row);
     task.first_panel = first_panel;
     task.end_panel = end_panel;
     return task;
   }
 
+  // The rows of `range` have one precision.
+  void MultiplyRange(const TaskRange& range) const;
   void operator()(int index) const;
 
   ThreadPool& pool;
+  const QuantizedActivations& input;
   const LinearTask& whole;
   std::vector<TaskRange> ranges;
   std::atomic<bool>& is_intact;
@@ -97,7 +116,12 @@ class BackgroundProductTasks final : public InterleavedTasks {
     const auto claim = pool_.ClaimInterleavedIndex<Product>();
     if (!claim) return nullptr;
     product_ = claim->first;
-    task_ = product_->GetTask(claim->second);
+    if (product_->input.GetSevenBitKernel() != nullptr) {  // Only 8-bit rows can be interleaved.
+      (*product_)(claim->second);
+      pool_.FinishInterleavedIndex();
+      return nullptr;
+    }
+    task_ = product_->BuildTask(product_->ranges[claim->second]);
     return &task_;
   }
 
@@ -112,23 +136,41 @@ class BackgroundProductTasks final : public InterleavedTasks {
   LinearTask task_;
 };
 
-void Product::operator()(int index) const {
-  const LinearTask task = GetTask(index);
+void Product::MultiplyRange(const TaskRange& range) const {
+  const LinearTask task = BuildTask(range);
   const KernelTable& kernels = GetKernelTable();
-  if (pool.IsInterleaving() && !is_background && CanInterleaveProducts() &&
-      task.input_codes.row_count >= kRowAlignment) {
-    BackgroundProductTasks background_tasks(pool);
+  const bool interleaves = pool.IsInterleaving() && !is_background && CanInterleaveProducts() &&
+                           task.input_codes.row_count >= kRowAlignment;
+  BackgroundProductTasks background_tasks(pool);
+  if (input.GetPrecision(range.first_row) == RowPrecision::kSevenBits) {
+    InterleavedTasks* interleaved_tasks = interleaves ? &background_tasks : nullptr;
+    if (!input.GetSevenBitKernel()->multiply_panels(task, interleaved_tasks)) is_intact = false;
+  } else if (interleaves) {
     if (!kernels.multiply_interleaved_panels(task, background_tasks)) is_intact = false;
   } else if (!kernels.multiply_panels(task)) {
     is_intact = false;
   }
 }
 
-bool RunLinearTasks(ThreadPool& pool, const LinearTask& whole) {
+void Product::operator()(int index) const {
+  const TaskRange& range = ranges[index];
+  if (input.GetSevenBitKernel() == nullptr) return MultiplyRange(range);
+  const std::vector<TaskRange> parts = SplitByPrecision(input, range);
+  if (parts.size() == 1) return MultiplyRange(range);
+  // The longest part hides the reading of a panel, and the others find it in the cache.
+  for (int panel = range.first_panel; panel < range.end_panel; ++panel) {
+    for (const TaskRange& part : parts) {
+      MultiplyRange({part.first_row, part.end_row, panel, panel + 1});
+    }
+  }
+}
+
+// `whole` has no input fields.
+bool RunLinearTasks(ThreadPool& pool, const QuantizedActivations& input, const LinearTask& whole) {
   std::atomic<bool> is_intact = true;
   const Product product = {
-      pool, whole,
-      ListTasks(pool, whole.input_codes.row_count, GetPanelCount(whole.weights->shape)), is_intact};
+      pool, input, whole,
+      ListTasks(pool, input.GetCodes().row_count, GetPanelCount(whole.weights->shape)), is_intact};
   pool.RunProductLoop(std::ssize(product.ranges), product);
   return is_intact;
 }
@@ -143,6 +185,9 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
   const size_t segment_stride = input.row_count * kernels.segment_byte_count;
   codes_.Reset(DivideRoundingUp(input.column_count, kSegmentCodeCount) * segment_stride);
   scales_.Reset(input.row_count);
+  row_terms_.Reset(input.row_count);
+  const bool has_seven_bit_rows = std::ranges::count(precisions_, RowPrecision::kSevenBits) > 0;
+  seven_bit_kernel_ = has_seven_bit_rows ? &GetSelectedSevenBitKernel() : nullptr;
   codes_view_ = {codes_.data(), input.row_count, kernels.segment_byte_count, segment_stride};
   const int task_row_count =
       std::clamp(input.row_count / pool.GetThreadCount(), 1, kMaxQuantizeTaskRowCount);
@@ -152,8 +197,12 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
     const int end_row = std::min(input.row_count, (index + 1) * task_row_count);
     for (int row = index * task_row_count; row < end_row; ++row) {
       const float* next_values = input.GetRow(std::min(row + 1, input.row_count - 1)).data();
+      const ActivationCodes row_codes = codes_view_.SliceRows(row, 1);
       scales_[row] = kernels.quantize_activations(input.GetRow(row), next_values, options,
-                                                  scratch.data(), codes_view_.SliceRows(row, 1));
+                                                  GetPrecision(row), scratch.data(), row_codes);
+      row_terms_[row] = GetPrecision(row) == RowPrecision::kSevenBits
+                            ? seven_bit_kernel_->prepare_row(row_codes, input.column_count)
+                            : 0;
     }
   });
 }
@@ -161,21 +210,13 @@ void QuantizedActivations::Quantize(ThreadPool& pool, MatrixView<const float> in
 bool MultiplyLinear(ThreadPool& pool, const QuantizedActivations& input,
                     const PackedMatrix& weights, MatrixView<float> output,
                     const LinearOptions& options) {
-  return RunLinearTasks(pool, {.input_codes = input.GetCodes(),
-                               .input_scales = input.GetScales().data(),
-                               .weights = &weights,
-                               .options = options,
-                               .output = output});
+  return RunLinearTasks(pool, input, {.weights = &weights, .options = options, .output = output});
 }
 
 bool MultiplyGated(ThreadPool& pool, const QuantizedActivations& input, const PackedMatrix& gate,
                    const PackedMatrix& up, MatrixView<float> output, Activation activation) {
-  return RunLinearTasks(pool, {.input_codes = input.GetCodes(),
-                               .input_scales = input.GetScales().data(),
-                               .weights = &up,
-                               .gate = &gate,
-                               .activation = activation,
-                               .output = output});
+  return RunLinearTasks(
+      pool, input, {.weights = &up, .gate = &gate, .activation = activation, .output = output});
 }
 
 }  // namespace seqsplit

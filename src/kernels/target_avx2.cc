@@ -41,6 +41,12 @@ SEQSPLIT_INLINE Ints AddSignedProducts(Ints sums, Ints left, Ints right) {
 
 #include "kernels/simd/short_sums.h"
 // The algorithms use the specialisation above.
+#include "kernels/simd/seven_bit_short_sum_tiles.h"
+
+namespace seqsplit {
+constexpr SevenBitKernel kSevenBitKernels[] = {BuildSevenBitKernel<ShortSumTiles>("short-sums")};
+}  // namespace seqsplit
+
 #include "kernels/simd/kernel_list.h"
 
 SEQSPLIT_END_TARGET

@@ -30,6 +30,13 @@ SEQSPLIT_INLINE Ints AddUnsignedProducts(Ints sums, Ints left, Ints right) {
 }  // namespace
 }  // namespace seqsplit
 
+#include "kernels/simd/seven_bit_winograd_tiles.h"
+
+namespace seqsplit {
+constexpr SevenBitKernel kSevenBitKernels[] = {BuildSevenBitKernel<WinogradTiles>("winograd"),
+                                               BuildSevenBitKernel<PlainTiles>("plain")};
+}  // namespace seqsplit
+
 #include "kernels/simd/kernel_list.h"
 
 SEQSPLIT_END_TARGET

@@ -29,6 +29,7 @@ constexpr KernelTable kKernelList = {
     .sum_words = ComputeWordSum,
     .multiply_panels = MultiplyPanels,
     .multiply_interleaved_panels = kSumsIn16Bits ? nullptr : MultiplyInterleavedPanels,
+    .seven_bit_kernels = kSevenBitKernels,
     .fold_causal_block = FoldCausalBlock,
     .fold_blocks = FoldBlocks,
     .compute_partials = ComputePartials,

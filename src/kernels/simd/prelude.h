@@ -6,7 +6,8 @@
 //      inline functions are compiled for the baseline processor.
 //   2. SEQSPLIT_BEGIN_TARGET enables the instruction set for the functions that follow.
 //   3. It defines the thin layer below, in an unnamed namespace.
-//   4. It includes simd/kernel_list.h, whose functions also have internal linkage.
+//   4. It defines kSevenBitKernels from the tiles that suit it; see seven_bit_product.h.
+//   5. It includes simd/kernel_list.h, whose functions also have internal linkage.
 //
 // The layer:
 //   kLaneCount, Floats, Ints, Words   Vectors of float, int32_t and uint32_t.

@@ -143,8 +143,8 @@ inline float QuantizeValues(std::span<const float> values, int code_offset, int8
 
 // Factors that are common to the row go into its scale, not into its values.
 inline float QuantizeActivations(std::span<const float> values, const float* next_values,
-                                 const QuantizeOptions& options, float* scratch,
-                                 const ActivationCodes& row) {
+                                 const QuantizeOptions& options, RowPrecision precision,
+                                 float* scratch, const ActivationCodes& row) {
   const float* weights = options.norm_weights.empty() ? nullptr : options.norm_weights.data();
   const bool is_rotated = options.is_rotated;
   float factor = is_rotated ? 1 : kHadamardNormalizer;
@@ -165,13 +165,16 @@ inline float QuantizeActivations(std::span<const float> values, const float* nex
     }
     maxima = Max(maxima, FindMaxMagnitudes(run));
   }
-  const float magnitude = ReduceLanes<Reduction::kMax>(maxima);
+  const bool has_seven_bits = precision == RowPrecision::kSevenBits;
+  const float magnitude = ReduceLanes<Reduction::kMax>(maxima) *
+                          (has_seven_bits ? static_cast<float>(kMaxCode) / kMaxSevenBitCode : 1);
   const int size = static_cast<int>(values.size());
   for (int begin = 0; begin < size; begin += kSegmentCodeCount) {
     const int code_count = std::min(kSegmentCodeCount, size - begin);
     int8_t* segment = row.GetSegment(0, begin / kSegmentCodeCount);
     RoundToCodes(std::span(scratch + begin, code_count), magnitude, kCodeOffset, segment);
     if constexpr (kSumsIn16Bits) {
+      if (has_seven_bits) continue;
       ShortSums<kSumsIn16Bits>::PrepareSegment(*reinterpret_cast<ShortSumSegment*>(segment),
                                                code_count / kStepDepth);
     }

@@ -39,6 +39,9 @@ constexpr std::array<StepRecipe, 7> kStepRecipes = {{
 constexpr std::string_view kClusterStepName = "clusters-20";
 constexpr ClusterBudget kClusterBudget = {.summary_share = 0.2, .coarse_share = 0.11};
 
+constexpr std::array<std::string_view, 3> kSevenBitBaseNames = {"retrieval-70", "rows-3",
+                                                                kClusterStepName};
+
 // Keeps the table's file short.
 double RoundToFourDigits(double value) { return std::stod(fmt::format("{:.3e}", value)); }
 
@@ -94,6 +97,16 @@ CalibrationTable BuildCompressionSteps(const ModelShape& shape, const HeadRankin
     step.compression = ExtendHaloToWindow(step.compression, shape);
   }
   return table;
+}
+
+void AddSevenBitSteps(const ModelShape& shape, CalibrationTable& table) {
+  if (shape.hidden_size < kMinSevenBitHiddenSize) return;
+  for (const std::string_view name : kSevenBitBaseNames) {
+    const Result<CalibratedSettings> base = FindCompressionStep(table, std::string(name));
+    if (!base) continue;
+    CalibratedSettings step = BuildSevenBitStep(*base);
+    if (!FindCompressionStep(table, step.name)) table.compression_steps.push_back(std::move(step));
+  }
 }
 
 Result<CalibratedSettings> FindCompressionStep(const CalibrationTable& table,

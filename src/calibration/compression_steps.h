@@ -33,4 +33,7 @@ Result<CalibratedSettings> FindCompressionStep(const CalibrationTable& table,
 // Returns whether the step exists for comparison only. Such a step is measured at one slice count.
 bool IsBaselineStep(const CalibratedSettings& step);
 
+// Adds the results of BuildSevenBitStep that are worth measuring and that `table` lacks.
+void AddSevenBitSteps(const ModelShape& shape, CalibrationTable& table);
+
 }  // namespace seqsplit

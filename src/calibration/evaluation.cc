@@ -1,9 +1,11 @@
 #include "calibration/evaluation.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "calibration/generation.h"
 #include "calibration/prompt_batch.h"
+#include "selection/prompt_layout.h"
 
 namespace seqsplit {
 namespace {
@@ -49,12 +51,21 @@ class DocumentEvaluator {
   }
 
  private:
+  // A chat template can remove the white space around a message.
+  TokenRange LocateDocument(std::span<const TokenId> prompt) const {
+    const DecodedPrompt decoded(runtime_.model.tokenizer, prompt);
+    const auto match = std::ranges::search(decoded.GetText({0, decoded.GetTokenCount()}),
+                                           boost::algorithm::trim_copy(text_));
+    return {decoded.FindPosition(match.begin()), decoded.FindPosition(match.end())};
+  }
+
   Result<std::string> Generate(const std::vector<ChatMessage>& messages,
                                int max_token_count = kShortAnswerTokenCount) {
     const Tokenizer& tokenizer = runtime_.model.tokenizer;
     SEQSPLIT_ASSIGN_OR_RETURN(const auto prompt, EncodeFixedChat(tokenizer, messages));
     SEQSPLIT_RETURN_IF_ERROR(batch_.AddPrompts(
-        slices_, compression_, {{.tokens = prompt, .max_answer_token_count = max_token_count}}));
+        slices_, compression_, {{.tokens = prompt, .max_answer_token_count = max_token_count}},
+        LocateDocument(prompt)));
     SEQSPLIT_ASSIGN_OR_RETURN(const auto answers, batch_.GenerateAnswers());
     return DecodeAnswer(tokenizer, answers.front());
   }

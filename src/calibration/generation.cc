@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "calibration/corpus.h"
+#include "selection/prompt_layout.h"
 
 namespace seqsplit {
 
@@ -47,6 +48,16 @@ ByteRange LocateQuestionMessage(const Tokenizer& tokenizer, std::span<const Toke
   const ByteRange range = frame.message_ranges.front();
   const size_t suffix_byte_count = tokenizer.DecodeTokens(frame.token_ids).size() - range.end;
   return {range.begin, tokenizer.DecodeTokens(prompt).size() - suffix_byte_count};
+}
+
+TokenRange LocateTextBeforeQuestion(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
+                                    const std::string& question) {
+  const size_t message_end = LocateQuestionMessage(tokenizer, prompt).end;
+  const size_t question_byte_count = FormatQuestionAfterDocument("", question).size();
+  const DecodedPrompt decoded(tokenizer, prompt);
+  const std::string_view text =
+      decoded.GetBytes({0, message_end - std::min(message_end, question_byte_count)});
+  return {0, decoded.FindPosition(text.end())};
 }
 
 Result<std::vector<TokenId>> EncodeFixedChat(const Tokenizer& tokenizer,

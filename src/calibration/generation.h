@@ -38,6 +38,11 @@ Result<std::vector<TokenId>> EncodeQuestionPrompt(const Tokenizer& tokenizer,
 // Returns the bytes of the user's message in a result of EncodeQuestionPrompt.
 ByteRange LocateQuestionMessage(const Tokenizer& tokenizer, std::span<const TokenId> prompt);
 
+// Returns the positions of a result of EncodeQuestionPrompt, or of its kept ranges, that precede
+// the question.
+TokenRange LocateTextBeforeQuestion(const Tokenizer& tokenizer, std::span<const TokenId> prompt,
+                                    const std::string& question);
+
 // Returns the text of an answer, without its end-of-sequence token.
 std::string DecodeAnswer(const Tokenizer& tokenizer, std::span<const TokenId> answer);
 

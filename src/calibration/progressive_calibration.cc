@@ -82,8 +82,8 @@ HeadRanking BuildEqualRanking(const ModelShape& shape) {
 }
 
 // If `runner` returns no results, the steps are those of equally ranked heads.
-Result<CalibrationTable> ObtainSteps(Runtime& runtime, StageRunner& runner,
-                                     const CalibrationScope& scope) {
+Result<CalibrationTable> ObtainBaseSteps(Runtime& runtime, StageRunner& runner,
+                                         const CalibrationScope& scope) {
   const ModelShape& shape = runtime.shape;
   if (auto table = FindBuiltInCalibrationTable(shape.model_hash)) return *std::move(table);
   SEQSPLIT_ASSIGN_OR_RETURN(Calibrator calibrator,
@@ -92,6 +92,13 @@ Result<CalibrationTable> ObtainSteps(Runtime& runtime, StageRunner& runner,
                             calibrator.RankHeads(kRankingSampleCount, /*trial_count=*/0));
   CalibrationTable table = BuildCompressionSteps(shape, ranking.value_or(BuildEqualRanking(shape)));
   table.hidden_size = shape.hidden_size;
+  return table;
+}
+
+Result<CalibrationTable> ObtainSteps(Runtime& runtime, StageRunner& runner,
+                                     const CalibrationScope& scope) {
+  SEQSPLIT_ASSIGN_OR_RETURN(CalibrationTable table, ObtainBaseSteps(runtime, runner, scope));
+  AddSevenBitSteps(runtime.shape, table);
   return table;
 }
 

@@ -4,12 +4,13 @@
 #include <utility>
 
 #include "calibration/generation.h"
+#include "plan/token_ranges.h"
 
 namespace seqsplit {
 
 Status PromptBatch::AddPrompts(const std::vector<TokenRange>& slices,
-                               const CompressionSettings& compression,
-                               std::vector<Prompt> prompts) {
+                               const CompressionSettings& compression, std::vector<Prompt> prompts,
+                               TokenRange document) {
   if (prompts.empty()) return {};
   const int position_count = runtime_.shape.max_position_count;
   std::span<const TokenId> prefix = prompts.front().tokens;
@@ -27,9 +28,10 @@ Status PromptBatch::AddPrompts(const std::vector<TokenRange>& slices,
   if (used_runner_count_ == prefix_runners_.size()) prefix_runners_.emplace_back(runtime_);
   PlanRunner& runner = prefix_runners_[used_runner_count_++];
   const int prefix_token_count = std::ssize(prefix);
-  SEQSPLIT_RETURN_IF_ERROR(
-      runner.RunTokens(BuildPlan(runtime_.shape, slices, prefix_token_count, compression), prefix,
-                       prefix_token_count - 1, {}));
+  Plan plan = BuildPlan(runtime_.shape, slices, prefix_token_count, compression);
+  if (compression.has_seven_bit_documents)
+    plan.seven_bit_ranges = ClipRanges({&document, 1}, GetSevenBitBounds(prefix_token_count));
+  SEQSPLIT_RETURN_IF_ERROR(runner.RunTokens(plan, prefix, prefix_token_count - 1, {}));
   for (Prompt& prompt : prompts) {
     const int prompt_token_count = std::ssize(prompt.tokens);
     const int answer_token_count =

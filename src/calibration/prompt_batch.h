@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "engine/plan_runner.h"
+#include "plan/kept_ranges.h"
 
 namespace seqsplit {
 
@@ -33,8 +34,10 @@ class PromptBatch {
   // Prefills the common prefix of `prompts` once, under a plan whose last slice ends with each
   // prompt. Fails with kInvalidArgument if that prefix ends before the last of `slices` begins, and
   // with kContextLengthExceeded if a prompt and its forced answer do not fit the context.
+  //
+  // If `compression` has 7-bit documents, `document` says which positions of that prefix are one.
   Status AddPrompts(const std::vector<TokenRange>& slices, const CompressionSettings& compression,
-                    std::vector<Prompt> prompts);
+                    std::vector<Prompt> prompts, TokenRange document = {0, kMaxPositionCount});
 
   // Returns the answer to each prompt added since the last call, in order. An answer ends with an
   // end-of-sequence token, at its maximum length or at the context limit. A following AddPrompts

@@ -155,9 +155,12 @@ Result<std::vector<double>> QuestionScorer::ScorePrompts(const DocumentPrompts& 
     SEQSPLIT_RETURN_IF_ERROR(
         batch.AddPrompts(split_prompt(*shortest), method.compression, requests));
   } else {
-    for (const PromptBatch::Prompt& request : requests) {
+    for (size_t index = 0; index < requests.size(); ++index) {
+      const PromptBatch::Prompt& request = requests[index];
+      const TokenRange document = LocateTextBeforeQuestion(runtime_.model.tokenizer, request.tokens,
+                                                           prompts[index].question.text);
       SEQSPLIT_RETURN_IF_ERROR(
-          batch.AddPrompts(split_prompt(request), method.compression, {request}));
+          batch.AddPrompts(split_prompt(request), method.compression, {request}, document));
     }
   }
   SEQSPLIT_ASSIGN_OR_RETURN(const auto answers, batch.GenerateAnswers());

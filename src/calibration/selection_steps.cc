@@ -25,6 +25,11 @@ auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const a
   };
 }
 
+bool ReachesDefaultFloor(const CalibratedSettings& settings, const SelectionStep& step) {
+  return LookUpAccuracy(settings, kSelectionSliceCount,
+                        CountKeptTokens(step, step.prompt_token_count)) >= kDefaultAccuracyFloor;
+}
+
 }  // namespace
 
 SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable& table,
@@ -43,8 +48,8 @@ SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable
   int64_t min_byte_count = count_bytes({});
   for (const CalibratedSettings& settings : table.compression_steps) {
     const int64_t byte_count = count_bytes(settings.compression);
-    if (byte_count < min_byte_count &&
-        LookUpAccuracy(settings, kSelectionSliceCount, kept_token_count) >= kDefaultAccuracyFloor) {
+    if (byte_count < min_byte_count && !settings.compression.has_seven_bit_documents &&
+        ReachesDefaultFloor(settings, step)) {
       min_byte_count = byte_count;
       step.compression_name = settings.name;
     }
@@ -134,9 +139,21 @@ Result<std::optional<CalibrationTable>> AddAnswerScores(const Model& model, Ques
         BuildSelectionStep(model.config.shape, table, share, scorer.GetMeanPromptTokenCount());
     SEQSPLIT_ASSIGN_OR_RETURN(const auto settings,
                               FindCompressionStep(table, step.compression_name));
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, scorer.ScoreAnswers(BuildSelectionMethod(
-                                                     *selector, model.tokenizer, step,
-                                                     settings.compression, kSelectionSliceCount)));
+    const auto score_answers = [&](const CompressionSettings& compression) {
+      return scorer.ScoreAnswers(BuildSelectionMethod(*selector, model.tokenizer, step, compression,
+                                                      kSelectionSliceCount));
+    };
+    const auto seven_bit_settings = FindCompressionStep(table, BuildSevenBitStep(settings).name);
+    if (seven_bit_settings && ReachesDefaultFloor(*seven_bit_settings, step)) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, score_answers(seven_bit_settings->compression));
+      is_complete &= scores.has_value();
+      if (whole_scores && scores) {
+        SelectionStep seven_bit_step = step;
+        SetSelectionScores(*whole_scores, *scores, seven_bit_step);
+        step.seven_bit_score = seven_bit_step.score;
+      }
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, score_answers(settings.compression));
     is_complete &= scores.has_value();
     if (!whole_scores || !scores) continue;
     SetSelectionScores(*whole_scores, *scores, step);

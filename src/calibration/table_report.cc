@@ -96,6 +96,8 @@ std::string FormatAnswerScores(const CalibrationTable& table) {
                           task.question_count, 100 * task.whole_document_score, 100 * task.score,
                           100 * ComputeKeptScore(task));
     }
+    if (step.seven_bit_score)
+      text += fmt::format("With 7-bit passages it keeps {:.1f}%.\n", 100 * *step.seven_bit_score);
   }
   return text;
 }
@@ -119,12 +121,12 @@ Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& t
 
 std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTable& table) {
   std::string text =
-      "settings         tokens slices  texts  token agreement    95% interval       KL  lookups  "
+      "settings          tokens slices  texts  token agreement    95% interval       KL  lookups  "
       "points lost  at most\n";
   for (const CalibratedSettings& step : table.compression_steps) {
     for (const AccuracyMeasurement& point : step.measurements) {
       text += fmt::format(
-          "{:<16} {:>6} {:>6} {:>6} {:>15.1f}%  {:>5.1f} to {:>5.1f} {:>8.4f} {:>8} {:>12.1f} "
+          "{:<17} {:>6} {:>6} {:>6} {:>15.1f}%  {:>5.1f} to {:>5.1f} {:>8.4f} {:>8} {:>12.1f} "
           "{:>8.1f}\n",
           step.name, point.prompt_token_count, point.slice_count, point.sample_count,
           100 * point.accuracy, 100 * point.accuracy_lower_bound, 100 * point.accuracy_upper_bound,
@@ -133,10 +135,10 @@ std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTa
     }
   }
   text += "\nMB that a 2,000-token slice sends, averaged over the receivers among six slices:\n";
-  text += "settings         retrieval heads  retrieval  means prefix   halo  total  of fp16\n";
+  text += "settings          retrieval heads  retrieval  means prefix   halo  total  of fp16\n";
   const Json description = DescribeCalibrationTable(shape, table);
   for (const Json& step : description["steps"]) {
-    text += fmt::format("{:<16} {:>15}    ", step["name"].get<std::string>(),
+    text += fmt::format("{:<17} {:>15}    ", step["name"].get<std::string>(),
                         step["retrieval_head_count"].get<int>());
     double total_bytes = 0;
     for (const double byte_count : step["slice_bytes"]) {

@@ -90,6 +90,7 @@ Status RunCalibration(const CalibrateOptions& options) {
     table->draft_model_name =
         SelectDraftModelName(measurement.draft_model_name, table->draft_model_name);
     table->hidden_size = runtime.shape.hidden_size;
+    AddSevenBitSteps(runtime.shape, *table);
     for (const std::string& name : options.grid.step_names) {
       SEQSPLIT_RETURN_IF_ERROR(FindCompressionStep(*table, name));
     }

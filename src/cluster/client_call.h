@@ -50,6 +50,8 @@ struct GenerateCall {
   bool is_later_choice = false;  // Its request has started, so a draining gateway accepts it.
   // `deadline` is its key's, which the caller did not choose. So it is late after the cluster's.
   bool has_key_deadline = false;
+  // The positions of documents in header.prompt_tokens; see NewRequest::document_ranges.
+  std::vector<TokenRange> document_ranges;
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:
@@ -64,7 +66,8 @@ struct ResumeCall {
 struct PrefillCall {
   std::vector<TokenId> prompt_tokens;
   std::string principal;
-  std::string cache_scope;  // As in ResponseHeader.
+  std::string cache_scope;                  // As in ResponseHeader.
+  std::vector<TokenRange> document_ranges;  // As in GenerateCall.
 };
 
 // Event: RecordRead.

@@ -176,9 +176,9 @@ std::optional<PlanAccuracy> Planner::LookUpPlanAccuracy(const Plan& plan,
                                                         const NewRequest& request) const {
   const SelectionStep* step = FindSelectionStep(settings_, request);
   if (!request.selection_step.empty() && step == nullptr) return std::nullopt;
-  const double selection_score = step != nullptr ? step->score : 0;
+  const double selection_score = GetSelectionScore(step, plan.compression);
   const int slice_count = static_cast<int>(plan.slices.size());
-  if (slice_count <= 1 || IsLossless(plan.compression)) return PlanAccuracy{1, selection_score};
+  if (IsExact(plan.compression, slice_count)) return PlanAccuracy{1, selection_score};
 
   std::optional<double> accuracy;
   for (const CompressionOption& option : models_->options) {
@@ -222,7 +222,7 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
                        *request.required_owner);
     }
   }
-  const CostModel cost_model(shape, request.plan.compression);
+  const CostModel cost_model = CostModel::CreateForPlan(shape, request.plan);
   std::optional<Placement> placement = SearchPlacements(cost_model, nodes, request, owner);
   for (NodeCapacity& node : nodes) {
     node.free_memory_bytes =
@@ -257,7 +257,7 @@ Result<Placement> Planner::PlaceRebuildStage(const ClusterView& view,
     if (slow_nodes.contains(*node.id)) node.task_penalty_seconds += kSlowLinkPenaltySeconds;
   }
   std::optional<Placement> stage = SearchRebuildStage(
-      CostModel(settings_.model, request.plan.compression), std::move(nodes), request);
+      CostModel::CreateForPlan(settings_.model, request.plan), std::move(nodes), request);
   if (stage) return *std::move(stage);
   return MakeError(ErrorCode::kBusy, "no node has the memory to rebuild a session of {} tokens",
                    request.token_count);
@@ -290,11 +290,12 @@ int Planner::FindContextLimit(ClusterView view) const {
 }
 
 double Planner::CountOperations(const Plan& plan, TokenRange range) const {
-  return CostModel(settings_.model, plan.compression).CountOperations(FindTaskExtent(plan, range));
+  return CostModel::CreateForPlan(settings_.model, plan)
+      .CountOperations(FindTaskExtent(plan, range));
 }
 
 OperationShares Planner::ComputeOperationShares(const Plan& plan, TokenRange range) const {
-  const CostModel cost_model(settings_.model, plan.compression);
+  const CostModel cost_model = CostModel::CreateForPlan(settings_.model, plan);
   const TaskExtent task = FindTaskExtent(plan, range);
   std::vector<double> layer_operations(cost_model.GetLayerCount());
   for (int layer = 0; layer < cost_model.GetLayerCount(); ++layer) {

@@ -51,6 +51,8 @@ struct NewRequest {
   double accuracy_floor = 0;   // Applies if it is above that of PlannerSettings.
   std::string selection_step;  // Set if the prompt is selected from a longer one.
   bool is_urgent = false;      // Otherwise the planner decides; see Placement::is_urgent.
+  // The positions of documents, which may become Plan::seven_bit_ranges, in ascending order.
+  std::vector<TokenRange> document_ranges;
 };
 
 struct Proposal {

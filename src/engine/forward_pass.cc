@@ -89,8 +89,11 @@ ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequenc
     : runtime_(runtime), options_(std::move(options)) {
   for (const PassSequence& sequence : sequences) {
     for (int offset = 0; offset < std::ssize(sequence.tokens); ++offset) {
-      origins_.push_back(
-          {sequence.cache, sequence.first_position + offset, sequence.tokens[offset]});
+      const int position = sequence.first_position + offset;
+      origins_.push_back({sequence.cache, position, sequence.tokens[offset],
+                          HasSevenBits(sequence.cache->GetPlan(), position)
+                              ? RowPrecision::kSevenBits
+                              : RowPrecision::kEightBits});
     }
   }
   buffers_ = runtime.memory.AcquirePassBuffers(std::ssize(origins_));

@@ -98,6 +98,12 @@ std::vector<BatchRows> SplitAtBlocks(const BatchRows& rows) {
   return parts;
 }
 
+std::vector<RowPrecision> ListPrecisions(const BatchRows& rows) {
+  std::vector<RowPrecision> precisions(rows.origins.size());
+  std::ranges::transform(rows.origins, precisions.begin(), &RowOrigin::precision);
+  return precisions;
+}
+
 }  // namespace
 
 BatchRows ViewPassBuffers(const ModelShape& shape, std::span<const RowOrigin> origins,
@@ -133,6 +139,7 @@ void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows, Projection p
   const int column_count =
       (has_keys ? config.shape.GetQkvSize(layer) : config.shape.GetQuerySize(layer)) - first_column;
 
+  activations.SetPrecisions(ListPrecisions(rows));
   activations.Quantize(pool, rows.hidden, {weights.attention_norm, config.norm_epsilon});
   LinearOptions options;
   if (!weights.qkv_bias.empty())
@@ -164,6 +171,7 @@ void ApplyOutputAndFeedForward(Runtime& runtime, int layer, const BatchRows& row
   const LayerWeights& weights = runtime.model.weights.layers[layer];
   ThreadPool& pool = runtime.pool;
 
+  activations.SetPrecisions(ListPrecisions(rows));
   activations.Quantize(pool, rows.qkv.SliceColumns(0, config.shape.GetQuerySize(layer)),
                        {.is_rotated = true});
   bool is_intact = true;
@@ -207,6 +215,7 @@ void PopulateLayerScratch(Runtime& runtime, int row_count) {
 
 void ProjectLogits(Runtime& runtime, MatrixView<const float> hidden, MatrixView<float> logits) {
   const Model& model = runtime.model;
+  activations.SetPrecisions({});
   activations.Quantize(runtime.pool, hidden,
                        {model.weights.output_norm, model.config.norm_epsilon});
   const bool is_intact = MultiplyLinear(runtime.pool, activations, model.weights.output_head,

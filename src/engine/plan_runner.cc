@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "plan/token_ranges.h"
+
 namespace seqsplit {
 namespace {
 
@@ -95,7 +97,9 @@ int PlanRunner::KeepReusableContext(const Plan& plan, std::span<const TokenId> t
   }
   const std::vector<TokenRange>& previous_slices = cache_->GetPlan().slices;
   const int common_count = std::ranges::mismatch(tokens_, tokens).in1 - tokens_.begin();
-  const int end = std::min(common_count, max_position) / kBlockTokenCount * kBlockTokenCount;
+  const int end = GetBlockBegin(
+      std::min({common_count, max_position,
+                FindFirstDifference(cache_->GetPlan().seven_bit_ranges, plan.seven_bit_ranges)}));
   size_t index = 0;
   while (index + 1 < std::min(plan.slices.size(), previous_slices.size()) &&
          plan.slices[index] == previous_slices[index] && plan.slices[index].end <= end) {

@@ -31,8 +31,8 @@ class PlanRunner {
   // the logits of each position from `first_logit_position` on. Fails as ValidateSequence does.
   //
   // Whole blocks before `first_logit_position` that the previous call computed with the same
-  // tokens, slice beginnings and compression are reused, with the same bits. `on_tensor` does not
-  // see them.
+  // tokens, precisions, slice beginnings and compression are reused, with the same bits.
+  // `on_tensor` does not see them.
   Status RunTokens(const Plan& plan, std::span<const TokenId> tokens, int first_logit_position,
                    const PositionLogitsCallback& on_logits, const TensorHook& on_tensor = {});
 

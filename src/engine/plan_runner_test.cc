@@ -161,6 +161,20 @@ TEST_F(PlanRunnerTest, ReusesCommonBlocksWithEqualBits) {
   }
 }
 
+TEST_F(PlanRunnerTest, SevenBitRangeChangesTheBitsFromItsFirstPositionAlsoAfterReuse) {
+  Plan plan = plan_;
+  plan.compression.has_seven_bit_documents = true;
+  Runtime runtime(GetTestModel(), 3);
+  PlanRunner runner(runtime);
+  for (const TokenRange range : {TokenRange{100, 690}, {100, 500}, {70, 500}}) {
+    plan.seven_bit_ranges = {range};
+    const Hashes hashes = HashAllPositions(plan, tokens_);
+    EXPECT_EQ(std::ranges::mismatch(hashes, expected_).in1 - hashes.begin(), range.begin);
+    EXPECT_EQ(HashPositions(runner, plan, tokens_, 780),
+              Hashes(hashes.begin() + 780, hashes.end()));
+  }
+}
+
 TEST(WindowTest, TokenAffectsExactlyThePositionsOfItsWindow) {
   for (const int window : {1, 40, 64, 65, 66, 128, 150}) {
     const Model& model = GetTestModel(fmt::format("random:tiny,layers=1,window={}", window));

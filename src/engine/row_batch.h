@@ -10,6 +10,7 @@
 #include "kernels/aligned_buffer.h"
 #include "kernels/matrix_view.h"
 #include "kernels/row_operations.h"
+#include "kernels/row_precision.h"
 #include "kernels/thread_pool.h"
 
 namespace seqsplit {
@@ -21,6 +22,7 @@ struct RowOrigin {
   KvCache* cache = nullptr;
   int position = 0;
   TokenId token_id = 0;
+  RowPrecision precision = RowPrecision::kEightBits;
 };
 
 // Consecutive rows of a batch.

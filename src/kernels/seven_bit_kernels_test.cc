@@ -19,7 +19,8 @@ std::vector<float> ComputeWithEveryKernel(const Compute& compute) {
     const std::vector<float> expected = compute();
     for (int index = 1; index < std::ssize(ListSevenBitKernels()); ++index) {
       ForceSevenBitKernel(index);
-      EXPECT_EQ(GetBitPatterns(compute()), GetBitPatterns(expected)) << ListSevenBitKernels()[index];
+      EXPECT_EQ(GetBitPatterns(compute()), GetBitPatterns(expected))
+          << ListSevenBitKernels()[index];
     }
     return expected;
   });
@@ -29,7 +30,8 @@ class SevenBitTest : public testing::Test {
  protected:
   std::vector<float> MultiplyRows(MatrixView<const float> rows,
                                   const std::vector<RowPrecision>& precisions,
-                                  const PackedMatrix& weights, const QuantizeOptions& options = {}) {
+                                  const PackedMatrix& weights,
+                                  const QuantizeOptions& options = {}) {
     return ComputeWithEveryKernel([&] {
       input_.SetPrecisions(precisions);
       input_.Quantize(pool_, rows, options);
@@ -70,7 +72,8 @@ std::vector<float> BuildCodeRows(std::span<const int> magnitudes, int max_code, 
 }
 
 // The magnitudes reach both ends of Winograd's byte factors, and lie on both sides of 32, from
-// which AVX2 widens its sums. The input counts leave 0, 1 and 2 steps after the last group of three.
+// which AVX2 widens its sums. The input counts leave 0, 1 and 2 steps after the last group of
+// three.
 TEST_F(SevenBitTest, SumsEqualTheDefinitionAtExtremeCodes) {
   for (const int input_count : {64, 192, 512, 640}) {
     const auto codes = BuildCodeRows(std::array{0, 1, 31, 32, 33, 63, 64}, 64, input_count);
@@ -81,9 +84,9 @@ TEST_F(SevenBitTest, SumsEqualTheDefinitionAtExtremeCodes) {
     RotateHadamard(weights);
     const OwnedPackedMatrix packed(pool_, {weights.data(), output_count, input_count},
                                    WeightFormat::kInt8);
-    const std::vector<float> actual = MultiplyRows(
-        {codes.data(), row_count, input_count}, std::vector(row_count, RowPrecision::kSevenBits),
-        packed.GetMatrix(), {.is_rotated = true});
+    const std::vector<float> actual = MultiplyRows({codes.data(), row_count, input_count},
+                                                   std::vector(row_count, RowPrecision::kSevenBits),
+                                                   packed.GetMatrix(), {.is_rotated = true});
     for (int index = 0; index < std::ssize(actual); ++index) {
       int product_sum = 0;
       int code_sum = 0;
@@ -117,8 +120,9 @@ TEST_F(SevenBitTest, GatedProductIsCloseToThatOfEightBitsInEveryWeightFormat) {
       });
     };
     const std::vector<float> expected = multiply_rows(RowPrecision::kEightBits);
-    const double error = ComputeRelativeError(multiply_rows(RowPrecision::kSevenBits),
-                                              std::vector<double>(expected.begin(), expected.end()));
+    const double error =
+        ComputeRelativeError(multiply_rows(RowPrecision::kSevenBits),
+                             std::vector<double>(expected.begin(), expected.end()));
     EXPECT_GT(error, 0);
     EXPECT_LT(error, 0.05);
   }

@@ -70,14 +70,25 @@ CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShap
 }
 
 bool IsLossless(const CompressionSettings& compression) {
-  return std::ranges::all_of(compression.heads, [](const HeadCompression& head) {
-    return head.row_bit_count == kCacheBitCount;
-  });
+  return !compression.has_seven_bit_documents &&
+         std::ranges::all_of(compression.heads, [](const HeadCompression& head) {
+           return head.row_bit_count == kCacheBitCount;
+         });
+}
+
+bool IsExact(const CompressionSettings& compression, int slice_count) {
+  return slice_count <= 1 ? !compression.has_seven_bit_documents : IsLossless(compression);
+}
+
+CalibratedSettings BuildSevenBitStep(const CalibratedSettings& step) {
+  CalibratedSettings seven_bit_step{step.name + "-7bit", step.compression};
+  seven_bit_step.compression.has_seven_bit_documents = true;
+  return seven_bit_step;
 }
 
 std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int slice_count,
                                      int prompt_token_count) {
-  if (slice_count <= 1 || IsLossless(settings.compression)) return 1.0;
+  if (IsExact(settings.compression, slice_count)) return 1.0;
   std::optional<int> shorter_length;
   std::optional<int> longer_length;
   for (const AccuracyMeasurement& measurement : settings.measurements) {

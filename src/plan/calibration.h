@@ -25,6 +25,10 @@ inline constexpr int kMinSampleCount = 3;
 inline constexpr int kMinLookupCount = 100;
 inline constexpr double kMaxLookupLoss = 0.03;
 
+// A smaller model gets no steps with 7-bit documents. It spends more of its time in attention, and
+// has less margin above the floor.
+inline constexpr int kMinSevenBitHiddenSize = 2048;
+
 // A plan of one size, compared with exact attention.
 struct AccuracyMeasurement {
   int slice_count = 0;
@@ -66,6 +70,9 @@ struct SelectionStep {
   // The mean of ComputeKeptScore over `tasks`. The selection floor applies to it.
   double score = 0;
   std::vector<TaskScore> tasks;
+  // The same measure with BuildSevenBitStep of that compression step. Without it, the passages
+  // keep 8 bits.
+  std::optional<double> seven_bit_score;
 };
 
 struct CalibrationTable {
@@ -99,11 +106,17 @@ struct CompressionParameters {
 CompressionSettings BuildCompressionSettings(std::span<const double> head_scores,
                                              const CompressionParameters& parameters);
 
-// Returns true if every head sends every row at cache precision.
+// Returns true if every head sends every row at cache precision, and every row has 8 bits.
 bool IsLossless(const CompressionSettings& compression);
 
-// Returns the token agreement that `settings` is known to reach in a plan of this size: 1 for one
-// slice or lossless settings. Otherwise it is the lower accuracy_lower_bound of two measurements:
+// Returns true if a plan with these settings gives the bits of exact attention at 8 bits.
+bool IsExact(const CompressionSettings& compression, int slice_count);
+
+// Returns `step` with has_seven_bit_documents, the suffix "-7bit" and no measurements.
+CalibratedSettings BuildSevenBitStep(const CalibratedSettings& step);
+
+// Returns the token agreement that `settings` is known to reach in a plan of this size: 1 if
+// IsExact. Otherwise it is the lower accuracy_lower_bound of two measurements:
 // at the nearest length on each side of `prompt_token_count`, the nearest from `slice_count` up.
 // Returns nothing if either is missing, has too few samples or lookups, or can lose too many
 // lookups.

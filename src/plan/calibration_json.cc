@@ -18,7 +18,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // Version 1 has no sample counts, lookups, selection steps or scores. Version 2 has no clusters.
-// Version 3 has no routing probe.
+// Version 3 has no routing probe and no 7-bit documents.
 constexpr int kFormatVersion = 4;
 constexpr const char* kCompressionStepsKey = "ladder";
 
@@ -57,6 +57,8 @@ SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTab
                      .prompt_token_count = fields.Get<int>("prompt_token_count"),
                      .compression_name = fields.Get<std::string>("compression_name"),
                      .score = GetShare(fields, "score")};
+  if (fields.Contains("seven_bit_score"))
+    step.seven_bit_score = GetShare(fields, "seven_bit_score");
   if (step.prompt_token_count <= 0) fields.Reject("prompt_token_count", "must be positive");
   if (step.share <= (table.selection_steps.empty() ? 0 : table.selection_steps.back().share)) {
     fields.Reject("share", "must be positive and exceed the previous step's");
@@ -159,12 +161,14 @@ Json EncodeSelectionStep(const SelectionStep& step) {
                      {"whole_document_score", task.whole_document_score},
                      {"score", task.score}});
   }
-  return {{"name", step.name},
-          {"share", step.share},
-          {"prompt_token_count", step.prompt_token_count},
-          {"compression_name", step.compression_name},
-          {"score", step.score},
-          {"tasks", tasks}};
+  Json json = {{"name", step.name},
+               {"share", step.share},
+               {"prompt_token_count", step.prompt_token_count},
+               {"compression_name", step.compression_name},
+               {"score", step.score},
+               {"tasks", tasks}};
+  if (step.seven_bit_score) json["seven_bit_score"] = *step.seven_bit_score;
+  return json;
 }
 
 std::string FormatCalibrationTable(const CalibrationTable& table) {

@@ -9,6 +9,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kCoarseHeadsKey = "coarse_heads";
+constexpr const char* kSevenBitDocumentsKey = "seven_bit_documents";
 
 Json FormatHeads(std::span<const HeadCompression> heads) {
   const auto list_values = [&](int HeadCompression::* field) {
@@ -50,6 +51,7 @@ Json FormatCompression(const CompressionSettings& compression) {
                {"window_bit_count", compression.window_bit_count}};
   json.update(FormatHeads(compression.heads));
   if (compression.HasCoarseSummary()) json[kCoarseHeadsKey] = FormatHeads(compression.coarse_heads);
+  if (compression.has_seven_bit_documents) json[kSevenBitDocumentsKey] = true;
   return json;
 }
 
@@ -61,6 +63,7 @@ CompressionSettings ParseCompression(const JsonFields& fields) {
   if (fields.Contains(kCoarseHeadsKey)) {
     compression.coarse_heads = ParseHeads(fields.GetObject(kCoarseHeadsKey));
   }
+  compression.has_seven_bit_documents = fields.Get(kSevenBitDocumentsKey, false);
   return compression;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/token_ranges.h"
+
 namespace seqsplit {
 namespace {
 
@@ -31,6 +33,23 @@ std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
     }
   }
   return tokens;
+}
+
+std::vector<TokenRange> MapToKeptPositions(std::span<const TokenRange> whole_ranges,
+                                           std::span<const TokenRange> ranges, int gap_token_count,
+                                           const TokenInsertion& note) {
+  if (whole_ranges.empty() || ranges.empty()) return {};
+  std::vector<TokenId> flags(std::ranges::max(ranges, {}, &TokenRange::end).end);
+  for (const TokenRange range : ClipRanges(whole_ranges, {0, static_cast<int>(flags.size())})) {
+    std::fill_n(flags.begin() + range.begin, range.GetLength(), 1);
+  }
+  flags = ApplyKeptRanges(flags, ranges, std::vector<TokenId>(gap_token_count, 1),
+                          {note.position, std::vector<TokenId>(note.tokens.size())});
+  std::vector<TokenRange> positions;
+  for (int position = 0; position < std::ssize(flags); ++position) {
+    if (flags[position] != 0) AppendPositions({position, position + 1}, positions);
+  }
+  return positions;
 }
 
 int64_t CountRangeTokens(std::span<const TokenRange> ranges, int gap_token_count) {

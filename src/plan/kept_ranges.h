@@ -19,6 +19,12 @@ std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
                                      std::span<const TokenId> gap_tokens,
                                      const TokenInsertion& note = {});
 
+// Returns the positions in the result of ApplyKeptRanges that come from `whole_ranges`, which are
+// canonical, or from a gap.
+std::vector<TokenRange> MapToKeptPositions(std::span<const TokenRange> whole_ranges,
+                                           std::span<const TokenRange> ranges, int gap_token_count,
+                                           const TokenInsertion& note);
+
 // Returns the size of the result of ApplyKeptRanges without a note.
 int64_t CountRangeTokens(std::span<const TokenRange> ranges, int gap_token_count);
 

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "plan/token_ranges.h"
 
 namespace seqsplit {
 namespace {
@@ -105,6 +106,20 @@ Status ValidateSlices(const Plan& plan, int prompt_token_count) {
   return {};
 }
 
+Status ValidateSevenBitRanges(const Plan& plan, int prompt_token_count) {
+  if (!plan.seven_bit_ranges.empty() && !plan.compression.has_seven_bit_documents) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a plan with seven_bit_ranges needs seven_bit_documents in its compression");
+  }
+  if (ClipRanges(plan.seven_bit_ranges, {0, prompt_token_count}) != plan.seven_bit_ranges) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "seven_bit_ranges must be non-empty, ascending, non-adjacent and within the "
+                     "prompt of {} tokens",
+                     prompt_token_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 bool HasClusters(std::span<const HeadCompression> heads) {
@@ -148,6 +163,14 @@ std::string ComputePlanId(const Plan& plan) {
     fields.insert(fields.end(), {position, static_cast<int32_t>(tokens.size())});
     fields.insert(fields.end(), tokens.begin(), tokens.end());
   }
+  if (compression.has_seven_bit_documents || !plan.seven_bit_ranges.empty()) {
+    // The negative tag distinguishes these fields from the optional ones above.
+    fields.insert(fields.end(), {-7, compression.has_seven_bit_documents ? 1 : 0,
+                                 static_cast<int32_t>(plan.seven_bit_ranges.size())});
+    for (const TokenRange& range : plan.seven_bit_ranges) {
+      fields.insert(fields.end(), {range.begin, range.end});
+    }
+  }
   const std::string digest =
       Sha256().Update(ViewAsBytes(std::span(fields))).Update(plan.model_hash).Finish();
   return EncodeHex(digest.substr(0, kPlanIdByteCount));
@@ -155,12 +178,19 @@ std::string ComputePlanId(const Plan& plan) {
 
 Status ValidatePlan(const Plan& plan, int prompt_token_count, int total_kv_head_count) {
   SEQSPLIT_RETURN_IF_ERROR(ValidateCompression(plan.compression, total_kv_head_count));
-  return ValidateSlices(plan, prompt_token_count);
+  SEQSPLIT_RETURN_IF_ERROR(ValidateSlices(plan, prompt_token_count));
+  return ValidateSevenBitRanges(plan, prompt_token_count);
 }
 
 int FindSliceIndex(const Plan& plan, int position) {
   const auto next_slice = std::ranges::upper_bound(plan.slices, position, {}, &TokenRange::begin);
   return static_cast<int>(next_slice - plan.slices.begin()) - 1;
+}
+
+bool HasSevenBits(const Plan& plan, int position) {
+  const auto range =
+      std::ranges::upper_bound(plan.seven_bit_ranges, position, {}, &TokenRange::end);
+  return range != plan.seven_bit_ranges.end() && range->begin <= position;
 }
 
 bool IsTaskBoundary(const Plan& plan, int position) {

@@ -63,6 +63,9 @@ struct CompressionSettings {
   // If not empty, every slice but the last sees earlier ones through these settings, in place of
   // `heads`. Both then have only summary heads, so that they share the prefix and the halo.
   std::vector<HeadCompression> coarse_heads;
+  // The plan may have seven_bit_ranges. It is here because it is calibrated with the settings
+  // above.
+  bool has_seven_bit_documents = false;
 
   bool HasCoarseSummary() const { return !coarse_heads.empty(); }
   bool operator==(const CompressionSettings&) const = default;
@@ -95,6 +98,9 @@ struct Plan {
   std::vector<TokenRange> kept_ranges;
   std::vector<TokenId> gap_tokens;
   TokenInsertion excerpt_note;
+  // The positions whose linear layers have RowPrecision::kSevenBits, in the canonical form of
+  // token_ranges.h. They are in the slices, and need compression.has_seven_bit_documents.
+  std::vector<TokenRange> seven_bit_ranges;
 
   bool operator==(const Plan&) const = default;
 };
@@ -107,6 +113,14 @@ Status ValidatePlan(const Plan& plan, int prompt_token_count, int total_kv_head_
 
 // Returns the index of the slice that holds `position`; the last slice for answer positions.
 int FindSliceIndex(const Plan& plan, int position);
+
+bool HasSevenBits(const Plan& plan, int position);
+
+// Returns the positions of a prompt at which a new plan may give a document 7 bits. The first block
+// holds the attention sink, and the last position predicts the first token of the answer.
+inline TokenRange GetSevenBitBounds(int prompt_token_count) {
+  return {kBlockTokenCount, prompt_token_count - 1};
+}
 
 // Returns whether a task or a span can begin at `position`: the start of a block or of a slice.
 bool IsTaskBoundary(const Plan& plan, int position);

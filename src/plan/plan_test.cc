@@ -19,10 +19,33 @@ Plan BuildValidPlan() {
               .heads = {{0, 16}, {5, 16}}, .prefix_token_count = 64, .halo_token_count = 128}};
 }
 
+PlanEdit SetSevenBitRanges(const std::vector<TokenRange>& ranges) {
+  return [ranges](Plan& plan) {
+    plan.compression.has_seven_bit_documents = true;
+    plan.seven_bit_ranges = ranges;
+  };
+}
+
+TEST(PlanTest, IdDependsOnTheSevenBitRanges) {
+  Plan plan = BuildValidPlan();
+  std::set<std::string> ids = {ComputePlanId(plan)};
+  for (const auto& ranges : {std::vector<TokenRange>(), {{64, 300}}, {{64, 301}}, {{65, 300}}}) {
+    SetSevenBitRanges(ranges)(plan);
+    EXPECT_TRUE(ValidatePlan(plan, 330, 2));
+    EXPECT_TRUE(ids.insert(ComputePlanId(plan)).second);
+  }
+}
+
 TEST(PlanTest, ValidationRejectsEachViolatedConstraint) {
   ASSERT_TRUE(ValidatePlan(BuildValidPlan(), 330, 2));
   const std::vector<PlanEdit> edits = {
       [](Plan& plan) { plan.slices.clear(); },
+      [](Plan& plan) { plan.seven_bit_ranges = {{64, 300}}; },
+      SetSevenBitRanges({{64, 331}}),
+      SetSevenBitRanges({{-1, 300}}),
+      SetSevenBitRanges({{70, 70}}),
+      SetSevenBitRanges({{64, 100}, {100, 300}}),
+      SetSevenBitRanges({{200, 300}, {64, 100}}),
       [](Plan& plan) { plan.slices = {{64, 330}}; },
       [](Plan& plan) { plan.slices = {{0, 128}, {192, 330}}; },
       [](Plan& plan) { plan.slices = {{0, 130}, {130, 330}}; },

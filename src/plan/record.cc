@@ -46,11 +46,23 @@ wire::TokenRange EncodeRange(TokenRange range) {
   return encoded;
 }
 
+WireRanges EncodeRanges(std::span<const TokenRange> ranges) {
+  WireRanges encoded;
+  for (const TokenRange range : ranges) *encoded.Add() = EncodeRange(range);
+  return encoded;
+}
+
+std::vector<TokenRange> DecodeRanges(const WireRanges& encoded) {
+  std::vector<TokenRange> ranges;
+  for (const wire::TokenRange& range : encoded) ranges.push_back(DecodeRange(range));
+  return ranges;
+}
+
 wire::Plan EncodePlan(const Plan& plan) {
   wire::Plan encoded;
   encoded.set_model_hash(plan.model_hash);
   encoded.set_numerics_version(plan.numerics_version);
-  for (const TokenRange slice : plan.slices) *encoded.add_slices() = EncodeRange(slice);
+  *encoded.mutable_slices() = EncodeRanges(plan.slices);
   wire::CompressionSettings& compression = *encoded.mutable_compression();
   const bool has_clusters = HasClusters(plan.compression.heads);
   for (const HeadCompression& head : plan.compression.heads) {
@@ -65,7 +77,9 @@ wire::Plan EncodePlan(const Plan& plan) {
   compression.set_prefix_token_count(plan.compression.prefix_token_count);
   compression.set_halo_token_count(plan.compression.halo_token_count);
   compression.set_window_bit_count(plan.compression.window_bit_count);
-  for (const TokenRange range : plan.kept_ranges) *encoded.add_kept_ranges() = EncodeRange(range);
+  compression.set_has_seven_bit_documents(plan.compression.has_seven_bit_documents);
+  *encoded.mutable_seven_bit_ranges() = EncodeRanges(plan.seven_bit_ranges);
+  *encoded.mutable_kept_ranges() = EncodeRanges(plan.kept_ranges);
   encoded.mutable_gap_tokens()->Assign(plan.gap_tokens.begin(), plan.gap_tokens.end());
   SetExcerptNote(plan.excerpt_note, encoded);
   return encoded;
@@ -75,10 +89,13 @@ Plan DecodePlan(const wire::Plan& encoded) {
   const wire::CompressionSettings& compression = encoded.compression();
   Plan plan{.model_hash = encoded.model_hash(),
             .numerics_version = encoded.numerics_version(),
+            .slices = DecodeRanges(encoded.slices()),
             .compression = {.prefix_token_count = compression.prefix_token_count(),
                             .halo_token_count = compression.halo_token_count(),
-                            .window_bit_count = compression.window_bit_count()}};
-  for (const wire::TokenRange& slice : encoded.slices()) plan.slices.push_back(DecodeRange(slice));
+                            .window_bit_count = compression.window_bit_count(),
+                            .has_seven_bit_documents = compression.has_seven_bit_documents()},
+            .kept_ranges = DecodeRanges(encoded.kept_ranges()),
+            .seven_bit_ranges = DecodeRanges(encoded.seven_bit_ranges())};
   // A missing segment length decodes to 0, which ValidatePlan rejects.
   const auto get_or_zero = [](const auto& values, int index) {
     return index < values.size() ? values[index] : 0;
@@ -92,9 +109,6 @@ Plan DecodePlan(const wire::Plan& encoded) {
     plan.compression.coarse_heads.push_back(
         {0, get_or_zero(compression.coarse_segment_token_counts(), index),
          compression.coarse_cluster_bit_counts(index)});
-  }
-  for (const wire::TokenRange& range : encoded.kept_ranges()) {
-    plan.kept_ranges.push_back(DecodeRange(range));
   }
   plan.gap_tokens.assign(encoded.gap_tokens().begin(), encoded.gap_tokens().end());
   plan.excerpt_note = {
@@ -129,7 +143,7 @@ void SetKeptRanges(wire::ResponseHeader& header, std::span<const TokenRange> ran
   header.mutable_prompt_tokens()->Swap(header.mutable_whole_prompt_tokens());
   header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
   wire::Plan& plan = *header.mutable_plan();
-  for (const TokenRange range : ranges) *plan.add_kept_ranges() = EncodeRange(range);
+  *plan.mutable_kept_ranges() = EncodeRanges(ranges);
   plan.mutable_gap_tokens()->Assign(gap_tokens.begin(), gap_tokens.end());
   SetExcerptNote(note, plan);
 }

@@ -19,6 +19,10 @@ inline TokenRange DecodeRange(const wire::TokenRange& range) {
 }
 wire::TokenRange EncodeRange(TokenRange range);
 
+using WireRanges = google::protobuf::RepeatedPtrField<wire::TokenRange>;
+WireRanges EncodeRanges(std::span<const TokenRange> ranges);
+std::vector<TokenRange> DecodeRanges(const WireRanges& encoded);
+
 // Neither function validates; see ValidatePlan.
 wire::Plan EncodePlan(const Plan& plan);
 Plan DecodePlan(const wire::Plan& plan);

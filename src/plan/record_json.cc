@@ -50,6 +50,8 @@ json FormatPlan(const wire::ResponseHeader& header) {
                  {"numerics_version", plan.numerics_version},
                  {"slices", FormatRanges(plan.slices)},
                  {"compression", json(FormatCompression(plan.compression))}};
+  if (!plan.seven_bit_ranges.empty())
+    object["seven_bit_ranges"] = FormatRanges(plan.seven_bit_ranges);
   if (plan.kept_ranges.empty()) return object;
   object[ComputeReadShare(header) < 1 ? kKeptRangesKey : kRepeatingRangesKey] =
       FormatRanges(plan.kept_ranges);
@@ -65,6 +67,8 @@ Plan ParsePlan(const JsonFields& fields) {
             .numerics_version = fields.Get<int>("numerics_version"),
             .compression = ParseCompression(fields.GetObject("compression"))};
   plan.slices = ParseRanges(fields, "slices");
+  if (fields.Contains("seven_bit_ranges"))
+    plan.seven_bit_ranges = ParseRanges(fields, "seven_bit_ranges");
   for (const char* key : {kKeptRangesKey, kRepeatingRangesKey}) {
     if (!fields.Contains(key)) continue;
     plan.kept_ranges = ParseRanges(fields, key);

@@ -20,6 +20,7 @@ wire::ResponseHeader BuildHeader() {
                   .compression = {.heads = {{0, 16, 3}}, .coarse_heads = {{0, 32, 2}}}});
   header.mutable_prompt_tokens()->Resize(100, 7);
   SetKeptRanges(header, std::vector<TokenRange>{{0, 30}}, std::vector{3}, {5, {4}});
+  *header.mutable_plan()->add_seven_bit_ranges() = EncodeRange({5, 20});
   return header;
 }
 
@@ -38,6 +39,8 @@ void ChangeEachField(Message& message, const std::function<void(const std::strin
     }
     if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
       reflection.SetString(&message, field, reflection.GetString(message, field) + "0");
+    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL) {
+      reflection.SetBool(&message, field, !reflection.GetBool(message, field));
     } else if (field->cpp_type() != FieldDescriptor::CPPTYPE_INT32) {
       FAIL() << "ChangeEachField lacks the type of " << field->full_name();
     } else if (field->is_repeated()) {

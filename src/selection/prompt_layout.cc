@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "plan/token_ranges.h"
+
 namespace seqsplit {
 namespace {
 
@@ -115,6 +117,22 @@ std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
   }
   if (!turns.empty()) turns.back().system_text = std::move(system_text);
   return turns;
+}
+
+std::vector<TokenRange> ListCertainDocumentRanges(const Tokenizer& tokenizer,
+                                                  std::span<const TokenId> token_ids,
+                                                  std::span<const PromptMessage> messages) {
+  const DecodedPrompt prompt(tokenizer, token_ids);
+  std::vector<TokenRange> ranges;
+  for (const UserTurn& turn : ListUserTurns(prompt, messages)) {
+    for (const DocumentRange& document : turn.documents) {
+      std::string_view text = prompt.GetText(document.range);
+      text.remove_prefix(std::min(document.kept_front_byte_count, text.size()));
+      text.remove_suffix(std::min(document.kept_back_byte_count, text.size()));
+      AppendPositions({prompt.FindPosition(text.begin()), prompt.FindPosition(text.end())}, ranges);
+    }
+  }
+  return ranges;
 }
 
 }  // namespace seqsplit

@@ -76,4 +76,10 @@ std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
                                     std::span<const PromptMessage> messages,
                                     const LineClassifier& classify_lines = {});
 
+// Returns the positions of the turns' documents without the ends that can be the user's own text,
+// in the canonical form of plan/token_ranges.h.
+std::vector<TokenRange> ListCertainDocumentRanges(const Tokenizer& tokenizer,
+                                                  std::span<const TokenId> token_ids,
+                                                  std::span<const PromptMessage> messages);
+
 }  // namespace seqsplit

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "plan/chunk_layout.h"
+#include "plan/token_ranges.h"
 
 namespace seqsplit::simulator {
 namespace {
@@ -47,6 +48,10 @@ PlannerSettings BuildFakeModel(const ModelShape& shape) {
       }
     }
   }
+  // Only a call with document_ranges can use it.
+  CalibratedSettings seven_bit_step = table.compression_steps.back();
+  seven_bit_step.compression.has_seven_bit_documents = true;
+  table.compression_steps.insert(table.compression_steps.begin(), std::move(seven_bit_step));
   return settings;
 }
 
@@ -96,7 +101,7 @@ std::vector<uint64_t> ComputeReferenceBlock(const Plan& plan,
       plan.compression.HasCoarseSummary() && slice_begin != plan.slices.back().begin;
   const auto summary_kind =
       sees_coarse_summary ? ContextKind::kCoarseSummary : ContextKind::kSummary;
-  std::vector states = {EmbedBlock(sequence, block)};
+  std::vector states = {EmbedBlock(plan, sequence, block)};
   for (int layer = 0; layer < GetFakeModel(plan.model_hash).model.layer_count; ++layer) {
     uint64_t sum = 0;
     for (const auto& [earlier, layers] : earlier_blocks) {
@@ -163,9 +168,13 @@ int GetChunkScale(std::string_view model_hash) {
   return model_hash.starts_with(kLargeModelHash) ? 256 : 1;
 }
 
-uint64_t EmbedBlock(std::span<const TokenId> sequence, TokenRange block) {
+uint64_t EmbedBlock(const Plan& plan, std::span<const TokenId> sequence, TokenRange block) {
   const auto tokens = sequence.subspan(block.begin, block.GetLength());
-  return XXH3_64bits_withSeed(tokens.data(), tokens.size_bytes(), block.begin);
+  uint64_t state = XXH3_64bits_withSeed(tokens.data(), tokens.size_bytes(), block.begin);
+  for (const TokenRange range : ClipRanges(plan.seven_bit_ranges, block)) {
+    state = XXH3_64bits_withSeed(&range, sizeof(range), state);
+  }
+  return state;
 }
 
 uint64_t ApplyLayer(uint64_t state, uint64_t context_sum) {

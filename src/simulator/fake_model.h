@@ -31,7 +31,7 @@ const PlannerSettings& GetFakeModel(std::string_view model_hash);
 int GetChunkScale(std::string_view model_hash);
 
 // Returns the state before the first layer of a whole or partial block of `sequence`.
-uint64_t EmbedBlock(std::span<const TokenId> sequence, TokenRange block);
+uint64_t EmbedBlock(const Plan& plan, std::span<const TokenId> sequence, TokenRange block);
 
 // Returns the state after a layer. `context_sum` is the sum of the earlier blocks' visible rows.
 uint64_t ApplyLayer(uint64_t state, uint64_t context_sum);

@@ -49,7 +49,8 @@ FakeTask::FakeTask(StartTask command)
       sequence_(command_.header->prompt_tokens().begin(), command_.header->prompt_tokens().end()) {
   for (const wire::Token& token : command_.known_tokens) sequence_.push_back(token.token_id());
   for (const TokenRange block : SplitIntoBlocks(command_.range)) {
-    if (IsTaskBoundary(plan_, block.end)) blocks_[block.begin] = {EmbedBlock(sequence_, block)};
+    if (IsTaskBoundary(plan_, block.end))
+      blocks_[block.begin] = {EmbedBlock(plan_, sequence_, block)};
   }
 }
 
@@ -114,7 +115,7 @@ void FakeTask::DecodeToken(std::vector<ExecutorEvent>& events) {
 
 FakeTask::States FakeTask::ComputeLastBlock(int end) const {
   const int position = GetBlockBegin(end - 1);
-  States states = {EmbedBlock(sequence_, {position, end})};
+  States states = {EmbedBlock(plan_, sequence_, {position, end})};
   for (int layer = 0; layer < GetLayerCount(); ++layer) {
     states.push_back(ApplyLayer(states.back(), SumVisibleRows(layer, position)));
   }

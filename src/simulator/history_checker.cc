@@ -9,7 +9,7 @@ namespace seqsplit::simulator {
 namespace {
 
 double LookUpPlanAccuracy(const Plan& plan, const wire::ResponseHeader& header) {
-  if (plan.slices.size() == 1 || IsLossless(plan.compression)) return 1;
+  if (IsExact(plan.compression, std::ssize(plan.slices))) return 1;
   for (const CalibratedSettings& step :
        GetFakeModel(plan.model_hash).calibration.compression_steps) {
     if (step.compression != plan.compression) continue;
@@ -119,6 +119,7 @@ void HistoryChecker::CheckNewHeader(const wire::ResponseHeader& request,
   }
   if (request.nonce() != header.nonce()) environment_.Count("client: idempotency key matched");
   if (header.cached_token_count() > 0) environment_.Count("plan: reuses cached context");
+  if (!plan.seven_bit_ranges.empty()) environment_.Count("plan: has 7-bit rows");
   if (!plan.kept_ranges.empty()) environment_.Count("plan: reads passages");
   if (accuracy < 1) environment_.Count("plan: has compressed summaries");
 }

@@ -33,6 +33,7 @@ constexpr std::array kRequiredCounters = {
     "fault: removal of a running node",
     "fault: stale nodes",
     "fault: task failure",
+    "plan: has 7-bit rows",
     "plan: has compressed summaries",
     "plan: reads passages",
     "plan: reuses cached context",

@@ -213,6 +213,9 @@ GenerateCall Workload::DrawGenerateCall() {
     call.prompt_variants = {
         {}, {{{0, 200}, {length - 200, length}}, {7}, std::string(kFakeSelectionStep)}};
   }
+  // Calls with a common prefix disagree about its document, so their spans differ in precision.
+  if (const int length = header.prompt_tokens_size(); length > 600 && length % 4 == 0)
+    call.document_ranges = {{length % 150, length - length % 90}};
   call.is_background = environment_.DrawPercent(12);
   if (environment_.DrawPercent(10)) call.deadline = environment_.DrawDuration(300ms, 12s);
   call.is_flex = environment_.DrawPercent(10);

@@ -37,6 +37,7 @@ def test_native_paths_give_the_bits_of_this_numerics_version(native_digests):
     """A change to these digests must also raise kNumericsVersion, the first field."""
     assert set(native_digests.values()) == {
         "2 d8dcac238e02dbe4 fbba5e2673267695 bf916409181dff9d 68cbd97316808b2a 869d599a92e5bbe1"
+        " e7319f12038d8c42"
     }
 
 

@@ -18,7 +18,9 @@
 #include "engine/executor.h"
 #include "engine/memory_pools.h"
 #include "kernels/hardware_limits.h"
+#include "kernels/seven_bit_kernels.h"
 #include "plan/calibration.h"
+#include "plan/token_ranges.h"
 #include "probe_main.h"
 
 namespace seqsplit {
@@ -34,6 +36,7 @@ struct Options {
   std::vector<int> session_counts = {1, 5};
   int step_count = 40;
   int round_count = 3;
+  bool has_seven_bits = false;
   CompressionParameters compression;
 };
 
@@ -59,6 +62,11 @@ Result<SharedHeader> BuildHeader(const Model& model, const Options& options) {
     int end = options.token_count * index / options.slice_count;
     if (index < options.slice_count) end -= end % kBlockTokenCount;
     plan.slices.push_back({std::exchange(begin, end), end});
+  }
+  if (options.has_seven_bits) {
+    plan.compression.has_seven_bit_documents = true;
+    AppendPositions(GetSevenBitBounds(options.token_count - kBlockTokenCount),
+                    plan.seven_bit_ranges);
   }
   auto header = std::make_shared<wire::ResponseHeader>();
   *header->mutable_plan() = EncodePlan(plan);
@@ -243,6 +251,8 @@ Status RunBenchmark(const Options& options) {
     ThreadPool pool(options.model.thread_count);
     fmt::print("int8 peak {:.2f} TOP/s, memory bandwidth {:.1f} GB/s\n",
                MeasureInt8Peak(pool) / 1e12, MeasureMemoryBandwidth(pool) / 1e9);
+    const SevenBitChoice choice = SelectFastestSevenBitKernel(pool);
+    fmt::print("7-bit kernel: {}, {:.2f} times as fast\n", choice.kernel_name, choice.speedup);
   }
   Benchmark benchmark(*model, options.model.thread_count, header);
   benchmark.TimeSlices(Planner({model->config.shape}), options.round_count);
@@ -266,6 +276,8 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--halo", options.compression.halo_token_count, "Tokens");
   parser.add_option("--retrieval-share", options.compression.retrieval_head_share)
       ->check(CLI::Range(0.0, 1.0));
+  parser.add_flag("--seven-bits", options.has_seven_bits,
+                  "For all but the first and last 64 tokens");
   parser.add_option("--sessions", options.session_counts, "Decode batch sizes")
       ->delimiter(',')
       ->check(CLI::PositiveNumber);

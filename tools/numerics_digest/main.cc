@@ -27,6 +27,7 @@ struct Variant {
   bool has_qk_norm;
   bool has_gemma_structure = false;
   bool has_clusters = false;
+  bool has_seven_bit_ranges = false;
 };
 
 class SyntheticModel {
@@ -138,6 +139,10 @@ Result<uint64_t> ComputeDigest(const Variant& variant) {
     plan.compression.heads = {{0, 1, 3}, {0, 2, 4}, {0, 4, 2}, {0, 64}};
     plan.compression.coarse_heads = {{0, 8, 2}, {0, 64}, {0, 32, 5}, {0, 16, 3}};
   }
+  if (variant.has_seven_bit_ranges) {
+    plan.compression.has_seven_bit_documents = true;
+    plan.seven_bit_ranges = {{64, 301}, {333, 440}};
+  }
   std::vector<TokenId> prompt(kPromptTokenCount);
   for (int index = 0; index < kPromptTokenCount; ++index) prompt[index] = index * index % 251;
 
@@ -170,7 +175,8 @@ int PrintDigests() {
          {Variant{64, 4, WeightFormat::kInt8, false}, Variant{128, 3, WeightFormat::kInt4, true},
           Variant{512, 1, WeightFormat::kInt8, true, true},
           Variant{64, 2, WeightFormat::kInt5, false},
-          Variant{128, 2, WeightFormat::kInt8, false, false, true}}) {
+          Variant{128, 2, WeightFormat::kInt8, false, false, true},
+          Variant{128, 1, WeightFormat::kInt8, true, true, false, true}}) {
       const Result<uint64_t> digest = ComputeDigest(variant);
       if (!digest) {
         fmt::print(stderr, "{}\n", digest.error().message);

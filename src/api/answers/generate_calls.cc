@@ -146,8 +146,10 @@ ApiResult<std::vector<GenerateCall>> BuildGenerateCalls(GenerationRequest reques
   }
   std::vector<GenerateCall> calls;
   for (const std::vector<TokenId>& prompt : prompts) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const GenerateCall call,
+    SEQSPLIT_ASSIGN_OR_RETURN(GenerateCall call,
                               BuildCall(request, prompt, context_token_limit, list_variants));
+    call.document_ranges =
+        ListCertainDocumentRanges(tokenizer, prompt, ListPromptMessages(request.metadata));
     for (int index = 0; index < request.choice_count; ++index) {
       wire::ResponseHeader& header = calls.emplace_back(call).header;
       header.mutable_sampling()->set_seed(request.sampling.seed() + index);

@@ -52,6 +52,16 @@ std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata) {
   return messages;
 }
 
+std::vector<PromptMessage> LocateChatMessages(const Tokenizer& tokenizer,
+                                              std::span<const ChatMessage> messages,
+                                              const ChatOptions& options) {
+  const Result<ChatPrompt> prompt = tokenizer.BuildChatPrompt(messages, options);
+  if (!prompt) return {};
+  return ListPromptMessages(
+      {.messages = LocateMessages(messages, prompt->message_ranges,
+                                  tokenizer.DecodeTokens(prompt->token_ids))});
+}
+
 size_t CountContentBytes(std::span<const ChatMessage> messages) {
   size_t byte_count = 0;
   for (const ChatMessage& message : messages) byte_count += message.content.size();
@@ -150,15 +160,10 @@ void ApplyKeyDeadline(const RequestContext& context, GenerateCall& call) {
 }
 
 void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
-                    std::span<const ChatMessage> messages, const ChatOptions& options) {
+                    std::span<const PromptMessage> messages) {
   if (prompt_prefix.size() < kMinDocumentTokenCount) return;
   if (const auto selector = context.services.settings.selection->GetLoadedSelector()) {
-    const Tokenizer& tokenizer = context.services.tokenizer;
-    const Result<ChatPrompt> prompt = tokenizer.BuildChatPrompt(messages, options);
-    if (!prompt) return;
-    RecordMetadata metadata{.messages = LocateMessages(messages, prompt->message_ranges,
-                                                       tokenizer.DecodeTokens(prompt->token_ids))};
-    selector->EmbedDocuments(tokenizer, prompt_prefix, ListPromptMessages(metadata),
+    selector->EmbedDocuments(context.services.tokenizer, prompt_prefix, messages,
                              context.principal.GetEmbeddingScope());
     context.services.settings.selection->NoteScopeUse(
         context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);

@@ -38,6 +38,11 @@ PromptMessage ConvertMessageLocation(const MessageLocation& location);
 // Returns the instructions, if there are any, and then the other messages.
 std::vector<PromptMessage> ListPromptMessages(const RecordMetadata& metadata);
 
+// Returns no message if the chat template fails.
+std::vector<PromptMessage> LocateChatMessages(const Tokenizer& tokenizer,
+                                              std::span<const ChatMessage> messages,
+                                              const ChatOptions& options);
+
 size_t CountContentBytes(std::span<const ChatMessage> messages);
 size_t EstimateTextBytes(size_t token_count);
 
@@ -58,7 +63,7 @@ void ApplyKeyDeadline(const RequestContext& context, GenerateCall& call);
 
 // Embeds the documents of a prompt whose question has not arrived. Call it on a worker thread.
 void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prompt_prefix,
-                    std::span<const ChatMessage> messages, const ChatOptions& options);
+                    std::span<const PromptMessage> messages);
 
 // Returns the number of tokens that the model reads under `variant`.
 size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt);

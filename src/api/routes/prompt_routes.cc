@@ -92,15 +92,17 @@ ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
   return response;
 }
 
-ApiResult<std::vector<TokenId>> PreparePrefix(const RequestContext& context,
-                                              const PromptRequest& request) {
+ApiResult<PrefillCall> PreparePrefix(const RequestContext& context, const PromptRequest& request) {
   const ApiServices& services = context.services;
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
                             services.tokenizer.EncodeChatPrefix(request.messages, request.options));
-  EmbedDocuments(context, tokens, request.messages, request.options);
+  const std::vector<PromptMessage> messages =
+      LocateChatMessages(services.tokenizer, request.messages, request.options);
+  EmbedDocuments(context, tokens, messages);
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
-  return tokens;
+  return PrefillCall{tokens, context.principal.id, context.principal.GetCacheScope(),
+                     ListCertainDocumentRanges(services.tokenizer, tokens, messages)};
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {
@@ -123,13 +125,12 @@ RouteResult PrefillPrompt(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PromptRequest request,
                                co_await ParseRequest(context, ParsePrefillFields));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const std::vector<TokenId> tokens,
+      const PrefillCall call,
       co_await context.RunOnWorker([&] { return PreparePrefix(context, request); },
                                    CountContentBytes(request.messages)));
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
-  PendingCall pending(strand, context.services.cluster,
-                      PrefillCall{tokens, context.principal.id, context.principal.GetCacheScope()});
+  PendingCall pending(strand, context.services.cluster, call);
   RevocationMonitor revocation_monitor(context.services.cluster,
                                        context.GetRequest().GetHeader("authorization"));
   Clock::time_point comment_time = Clock::now() + kKeepAliveInterval;
@@ -147,7 +148,7 @@ RouteResult PrefillPrompt(RequestContext& context) {
       if (failure != nullptr && context.exchange.GetSentStatus() == 0) {
         co_return std::unexpected(ConvertCallFailure(*failure));
       }
-      data = FormatPrefillEvent(*event, tokens.size());
+      data = FormatPrefillEvent(*event, call.prompt_tokens.size());
     }
     if (request.is_streamed) {
       std::string output = event ? FormatDataEvent(data) : std::string(kKeepAliveComment);

@@ -35,7 +35,7 @@ void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
 
 void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   if (RefuseIfUnavailable(call_id)) return;
-  GenerateCall generate_call;
+  GenerateCall generate_call{.document_ranges = call.document_ranges};
   wire::ResponseHeader& header = generate_call.header;
   header.mutable_prompt_tokens()->Add(call.prompt_tokens.begin(), call.prompt_tokens.end());
   header.set_principal(call.principal);

@@ -29,7 +29,7 @@ PlanNegotiation::PlanNegotiation(SessionContext& context, uint64_t request_numbe
                                  GenerateCall call, bool is_speculative)
     : context_(context),
       header_(std::move(call.header)),
-      prompt_variants_(std::move(call.prompt_variants)),
+      prompt_variants_(std::move(call.prompt_variants), std::move(call.document_ranges)),
       creation_time_(context.GetTime()),
       start_time_(creation_time_ - call.elapsed),
       deadline_(is_speculative ? kSpeculativeDeadline

@@ -4,11 +4,13 @@
 #include <utility>
 
 #include "cluster/spans/span_identity.h"
+#include "plan/kept_ranges.h"
 
 namespace seqsplit {
 
-PromptVariants::PromptVariants(std::vector<PromptVariant> variants)
-    : variants_(std::move(variants)) {
+PromptVariants::PromptVariants(std::vector<PromptVariant> variants,
+                               std::vector<TokenRange> document_ranges)
+    : variants_(std::move(variants)), document_ranges_(std::move(document_ranges)) {
   if (variants_.empty()) variants_.emplace_back();
 }
 
@@ -19,6 +21,11 @@ void PromptVariants::DescribePrompts(wire::ResponseHeader header,
     prompt.set_prompt_token_count(header.prompt_tokens_size());
     prompt.set_block_keys(BlockKeyChain(header).GetKeys());
     prompt.set_selection_step(variant.selection_step);
+    *prompt.mutable_document_ranges() = EncodeRanges(
+        variant.kept_ranges.empty()
+            ? document_ranges_
+            : MapToKeptPositions(document_ranges_, variant.kept_ranges,
+                                 std::ssize(variant.gap_tokens), variant.excerpt_note));
   };
   describe_prompt(variants_.front(), request);
   request.clear_shorter_prompts();

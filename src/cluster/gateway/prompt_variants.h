@@ -10,8 +10,8 @@ namespace seqsplit {
 // The prompts that a new request may read, until the scheduler has chosen one.
 class PromptVariants {
  public:
-  // `variants` are those of GenerateCall.
-  explicit PromptVariants(std::vector<PromptVariant> variants);
+  // The arguments are those of GenerateCall.
+  PromptVariants(std::vector<PromptVariant> variants, std::vector<TokenRange> document_ranges);
 
   // Sets the fields of `request` that describe the prompts of `header`.
   void DescribePrompts(wire::ResponseHeader header, wire::PlanRequest& request) const;
@@ -22,6 +22,7 @@ class PromptVariants {
 
  private:
   std::vector<PromptVariant> variants_;
+  std::vector<TokenRange> document_ranges_;
 };
 
 }  // namespace seqsplit

@@ -13,12 +13,15 @@ namespace seqsplit {
 namespace {
 
 constexpr double kSecondsPerHour = 3600;
+// With the last sentence of the document, the excerpt note and the end of the chat template.
+constexpr int kTypicalQuestionTokenCount = 96;
 
 NewRequest BuildRequest(const Traffic& traffic) {
   return {.prompt_token_count = traffic.prompt_token_count,
           .max_answer_token_count = traffic.answer_token_count,
           .deadline = traffic.deadline,
-          .selection_step = traffic.selection_step};
+          .selection_step = traffic.selection_step,
+          .document_ranges = {{0, traffic.prompt_token_count - kTypicalQuestionTokenCount}}};
 }
 
 // The reservations of a cluster whose tasks run as predicted.

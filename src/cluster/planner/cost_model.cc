@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "plan/chunk_layout.h"
+#include "plan/token_ranges.h"
 
 namespace seqsplit {
 namespace {
@@ -21,6 +22,8 @@ constexpr double kWeightReadTokenCount = 32;
 // The same for the other experts, whose reads mostly overlap arithmetic; see
 // journal/mixture-of-experts.md.
 constexpr double kExpertReadTokenCount = 12;
+// The share of its linear layers' time that a 7-bit row saves; see journal/seven-bit-products.md.
+constexpr double kSevenBitSavedShare = 0.18;
 
 // The scales, bias and checksum of a row of one head in the engine's cache; see KvBlockHeader.
 constexpr double kCacheRowHeaderBytes = 24;
@@ -120,6 +123,11 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
       shape.query_head_count * (shape.head_size + sizeof(float) * (shape.head_size + 4.0));
 }
 
+CostModel::CostModel(CostModel base, std::vector<TokenRange> seven_bit_ranges)
+    : CostModel(std::move(base)) {
+  seven_bit_ranges_ = std::move(seven_bit_ranges);
+}
+
 CostModel::LayerProfile CostModel::BuildLayerProfile(const SequenceLayout& layout,
                                                      ContextKind summary_kind, int layer) {
   const ModelShape& shape = layout.GetShape();
@@ -195,7 +203,9 @@ double CostModel::SumInputCost(const TaskExtent& task, const PositionCost& cost)
 LayerOperations CostModel::CountWholeLayers(const TaskExtent& task,
                                             const LayerProfile& profile) const {
   const double token_count = task.range.GetLength();
-  const double linear_token_count = token_count + kWeightReadTokenCount;
+  const double linear_token_count =
+      token_count + kWeightReadTokenCount -
+      kSevenBitSavedShare * CountPositionsWithin(seven_bit_ranges_, task.range);
   // Causal attention computes the diagonal block whole.
   const double own_row_count = (token_count + kBlockTokenCount) / 2;
   const double window_row_count =

@@ -37,11 +37,17 @@ struct LayerOperations {
   double GetTotal() const { return before_send + before_receive + after_receive; }
 };
 
-// The operations, bytes and memory of tasks under one model and one compression. Operations are
-// weighted by kernel efficiency: one is the time of an int8 operation in a linear layer. Immutable.
+// The operations, bytes and memory of tasks under one model, compression and set of 7-bit rows.
+// Operations are weighted by kernel efficiency: one is the time of an int8 operation in a linear
+// layer. Immutable.
 class CostModel {
  public:
   CostModel(const ModelShape& shape, const CompressionSettings& compression);
+  // `base` with the Plan::seven_bit_ranges of one plan.
+  CostModel(CostModel base, std::vector<TokenRange> seven_bit_ranges);
+  static CostModel CreateForPlan(const ModelShape& shape, const Plan& plan) {
+    return {CostModel(shape, plan.compression), plan.seven_bit_ranges};
+  }
 
   LayerOperations CountLayerOperations(const TaskExtent& task, int layer) const;
 
@@ -158,6 +164,7 @@ class CostModel {
   double logit_operations_;
   double index_bytes_per_token_;
   double activation_bytes_per_token_;
+  std::vector<TokenRange> seven_bit_ranges_;
 };
 
 // Returns the bytes of weights that one decode step reads, if each of its sessions selects experts

@@ -15,7 +15,9 @@ namespace seqsplit {
 // Compression settings that a plan may use.
 struct CompressionOption {
   CalibratedSettings settings;
-  CostModel cost_model;
+  CostModel cost_model;  // Without 7-bit rows.
+
+  bool HasSevenBitDocuments() const { return settings.compression.has_seven_bit_documents; }
 };
 
 // What the searches derive from PlannerSettings once.
@@ -27,8 +29,12 @@ struct PlannerModels {
 // Returns the step that `request` names, or null if it names none that the selection floor permits.
 const SelectionStep* FindSelectionStep(const PlannerSettings& settings, const NewRequest& request);
 
+// Returns the lower of the step's scores that apply under `compression`, or 0 if the step is null
+// or one is unmeasured.
+double GetSelectionScore(const SelectionStep* step, const CompressionSettings& compression);
+
 // A selection step's score holds only with as many bytes as its answers were scored with. Returns
-// true if `option` has those, or if `selection_step` is null.
+// true if `option` has those and reaches the selection floor, or if `selection_step` is null.
 bool IsScoredWithSelection(const PlannerSettings& settings, const CompressionOption& option,
                            const SelectionStep* selection_step);
 

@@ -10,6 +10,7 @@
 #include "cluster/planner/placement_graph.h"
 #include "cluster/planner/search.h"
 #include "cluster/planner/workload_balance.h"
+#include "plan/token_ranges.h"
 
 namespace seqsplit {
 namespace {
@@ -29,6 +30,9 @@ constexpr double kMaxAccuracyCostFactor = 1.05;
 // context.
 constexpr double kRecomputationPenaltySeconds = 0.5;
 
+// With fewer of its tokens in documents, an unseen prompt gains too little from 7 bits.
+constexpr double kMinSevenBitShare = 0.4;
+
 // The reused part of a plan, and the work that remains.
 struct Strategy {
   const CompressionOption* option = nullptr;
@@ -36,6 +40,8 @@ struct Strategy {
   std::vector<HeldSpan> held_spans;
   std::vector<NodeCapacity> nodes;
   Workload workload;
+  std::vector<TokenRange> seven_bit_ranges;
+  std::optional<CostModel> seven_bit_cost_model;  // If set, `workload` points to it.
 };
 
 struct Candidate {
@@ -139,8 +145,32 @@ class PlanSearch {
     return count;
   }
 
+  int CountFreshSlices(const CompressionOption& option) const {
+    const bool has_few_documents =
+        CountPositionsWithin(request_.document_ranges,
+                             GetSevenBitBounds(request_.prompt_token_count)) <
+        kMinSevenBitShare * request_.prompt_token_count;
+    return option.HasSevenBitDocuments() && has_few_documents ? 0 : CountAllowedSlices(option, 0);
+  }
+
+  // Reused positions keep their precision, and the documents among the others get 7 bits.
+  void AssignSevenBitRanges(std::span<const TokenRange> reused_ranges, Strategy& strategy) const {
+    const TokenRange computed = strategy.workload.extents.front().range;
+    const TokenRange bounds = IntersectRanges(computed, GetSevenBitBounds(computed.end));
+    strategy.seven_bit_ranges = ClipRanges(reused_ranges, {0, computed.begin});
+    for (const TokenRange document : request_.document_ranges) {
+      AppendPositions(IntersectRanges(document, bounds), strategy.seven_bit_ranges);
+    }
+    for (HeldSpan& held : strategy.held_spans) {
+      held.usable_end = std::min(held.usable_end, computed.begin);
+    }
+    strategy.workload.cost_model = &strategy.seven_bit_cost_model.emplace(
+        strategy.option->cost_model, strategy.seven_bit_ranges);
+  }
+
   void AddStrategy(const CompressionOption& option, std::span<const TokenRange> closed_slices,
-                   std::vector<HeldSpan> held_spans, int begin, int max_slice_count) {
+                   std::vector<HeldSpan> held_spans, int begin, int max_slice_count,
+                   std::span<const TokenRange> reused_seven_bit_ranges = {}) {
     const TaskExtent extent{{begin, request_.prompt_token_count},
                             closed_slices.empty() ? 0 : closed_slices.back().end};
     reusable_token_count_ = std::max(reusable_token_count_, begin);
@@ -155,6 +185,7 @@ class PlanSearch {
                               .extents = {extent},
                               .max_slice_count = max_slice_count,
                               .answer_token_count = std::max(request_.max_answer_token_count, 1)}});
+    if (option.HasSevenBitDocuments()) AssignSevenBitRanges(reused_seven_bit_ranges, strategy);
     CountHeldBytes(strategy.held_spans, option.cost_model, extent, strategy.nodes);
   }
 
@@ -165,18 +196,22 @@ class PlanSearch {
     std::vector<int> slice_counts;
     slice_counts.reserve(models_.options.size());
     for (const CompressionOption& option : models_.options) {
-      slice_counts.push_back(std::min(CountAllowedSlices(option, 0), node_count));
+      slice_counts.push_back(std::min(CountFreshSlices(option), node_count));
     }
     for (size_t index = 0; index < models_.options.size(); ++index) {
       const CostModel& cost_model = models_.options[index].cost_model;
-      bool is_dominated = slice_counts[index] < 2;
+      const bool has_seven_bits = models_.options[index].HasSevenBitDocuments();
+      bool is_dominated = slice_counts[index] < (has_seven_bits ? 1 : 2);
       for (size_t other = 0; other < models_.options.size(); ++other) {
         const CostModel& other_model = models_.options[other].cost_model;
-        is_dominated |=
-            slice_counts[other] >= slice_counts[index] &&
-            other_model.GetSummaryBytesPerToken() < cost_model.GetSummaryBytesPerToken() &&
-            other_model.GetAttendedShare() <= cost_model.GetAttendedShare() &&
-            other_model.AllowsPartialBlocks() >= cost_model.AllowsPartialBlocks();
+        const bool is_cheaper =
+            models_.options[other].HasSevenBitDocuments() == has_seven_bits
+                ? other_model.GetSummaryBytesPerToken() < cost_model.GetSummaryBytesPerToken()
+                : !has_seven_bits &&
+                      other_model.GetSummaryBytesPerToken() <= cost_model.GetSummaryBytesPerToken();
+        is_dominated |= slice_counts[other] >= slice_counts[index] && is_cheaper &&
+                        other_model.GetAttendedShare() <= cost_model.GetAttendedShare() &&
+                        other_model.AllowsPartialBlocks() >= cost_model.AllowsPartialBlocks();
       }
       // The lossless option stays, because it provides the one-slice plan.
       if (is_dominated && index > 0) continue;
@@ -216,13 +251,14 @@ class PlanSearch {
           GetBlockBegin(std::min({FindHeldEnd(held_spans, ContextKind::kRows, slice_begin),
                                   was_open ? max_end : closed_rows_end, max_end}));
       // Either extend the open slice after its held rows, or compute it again as several slices.
-      if (rows_end > slice_begin) AddStrategy(*option, closed_slices, held_spans, rows_end, 1);
+      if (rows_end > slice_begin)
+        AddStrategy(*option, closed_slices, held_spans, rows_end, 1, plan.seven_bit_ranges);
       if (closed_count > 0) {
         const bool can_close_slices =
             !plan.compression.HasCoarseSummary() ||
             FindHeldEnd(held_spans, ContextKind::kCoarseSummary, 0) >= slice_begin;
         AddStrategy(*option, closed_slices, held_spans, slice_begin,
-                    can_close_slices ? allowed_slice_count : 1);
+                    can_close_slices ? allowed_slice_count : 1, plan.seven_bit_ranges);
       }
       return;
     }
@@ -257,7 +293,8 @@ class PlanSearch {
         std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
         if (!layout) continue;
         // Compression has no effect on one slice, so the lossless option provides that plan.
-        if (is_fresh && layout->size() == 1 && strategy.option != &models_.options.front())
+        if (is_fresh && layout->size() == 1 && strategy.option != &models_.options.front() &&
+            !strategy.option->HasSevenBitDocuments())
           continue;
         const auto is_duplicate = [&](const Candidate& other) {
           return other.strategy == &strategy &&
@@ -267,7 +304,7 @@ class PlanSearch {
         if (std::ranges::any_of(candidates, is_duplicate)) continue;
         Candidate& candidate = candidates.emplace_back(Candidate{&strategy, *std::move(layout)});
         candidate.link_penalty_seconds =
-            ApplySharedLinks(strategy.option->cost_model, strategy.nodes, candidate.layout);
+            ApplySharedLinks(*strategy.workload.cost_model, strategy.nodes, candidate.layout);
         UpdateScore(candidate);
         if (best_rank && GetRank(candidate) >= *best_rank) continue;
         best_rank = GetRank(candidate);
@@ -302,7 +339,8 @@ class PlanSearch {
     const Strategy& strategy = *candidate.strategy;
     Plan plan{.model_hash = settings_.model.model_hash,
               .slices = strategy.closed_slices,
-              .compression = strategy.option->settings.compression};
+              .compression = strategy.option->settings.compression,
+              .seven_bit_ranges = strategy.seven_bit_ranges};
     for (const LayoutTask& task : candidate.layout) {
       if (plan.slices.empty() || plan.slices.back().begin != task.extent.slice_begin) {
         plan.slices.push_back({.begin = task.extent.slice_begin});
@@ -315,7 +353,7 @@ class PlanSearch {
   PlacementGraph BuildGraph(const Plan& plan, const Candidate& candidate) const {
     const Strategy& strategy = *candidate.strategy;
     return {plan,
-            strategy.option->cost_model,
+            *strategy.workload.cost_model,
             nodes_,
             strategy.held_spans,
             candidate.layout,
@@ -355,7 +393,7 @@ class PlanSearch {
     std::ranges::transform(best.layout, order.begin(), &LayoutTask::node_index);
     Candidate chosen = best;
     for (const CompressionOption& option : models_.options) {
-      const int slice_count = std::min<int>(CountAllowedSlices(option, 0), std::ssize(order));
+      const int slice_count = std::min<int>(CountFreshSlices(option), std::ssize(order));
       if (slice_count < 2 || GetAccuracy(option, slice_count) <= GetAccuracy(chosen)) continue;
       AddStrategy(option, {}, {}, 0, slice_count);
       const Strategy& strategy = strategies_.back();
@@ -375,7 +413,7 @@ class PlanSearch {
     Proposal proposal{.plan = BuildPlan(candidate)};
     proposal.placement = BuildGraph(proposal.plan, candidate).BuildPlacement();
     proposal.calibrated_accuracy = GetAccuracy(candidate);
-    if (selection_step_ != nullptr) proposal.selection_score = selection_step_->score;
+    proposal.selection_score = GetSelectionScore(selection_step_, proposal.plan.compression);
     proposal.cached_token_count = candidate.layout.front().extent.range.begin;
     proposal.predicted_first_token_time = proposal.placement.tasks.back().predicted_finish_time;
     return proposal;
@@ -405,9 +443,19 @@ const SelectionStep* FindSelectionStep(const PlannerSettings& settings, const Ne
   return nullptr;
 }
 
+double GetSelectionScore(const SelectionStep* step, const CompressionSettings& compression) {
+  if (step == nullptr) return 0;
+  if (!compression.has_seven_bit_documents) return step->score;
+  return std::min(step->score, step->seven_bit_score.value_or(0));
+}
+
 bool IsScoredWithSelection(const PlannerSettings& settings, const CompressionOption& option,
                            const SelectionStep* selection_step) {
   if (selection_step == nullptr || IsLossless(option.settings.compression)) return true;
+  if (option.HasSevenBitDocuments() &&
+      !(selection_step->seven_bit_score >= settings.selection_floor.value_or(1))) {
+    return false;
+  }
   const auto& steps = settings.calibration.compression_steps;
   const auto scored =
       std::ranges::find(steps, selection_step->compression_name, &CalibratedSettings::name);

@@ -143,6 +143,7 @@ Scheduler::Variants Scheduler::ListVariants(const ClusterView& view,
     variant.set_prompt_token_count(prompt.prompt_token_count());
     variant.set_block_keys(prompt.block_keys());
     variant.set_selection_step(prompt.selection_step());
+    *variant.mutable_document_ranges() = prompt.document_ranges();
     variants.requests.push_back(std::move(variant));
   }
   for (const wire::PlanRequest& variant : variants.requests) {
@@ -154,7 +155,8 @@ Scheduler::Variants Scheduler::ListVariants(const ClusterView& view,
         .prediction_error_factor = GetErrorFactor(),
         .accuracy_floor = request.accuracy_floor(),
         .selection_step = variant.selection_step(),
-        .is_urgent = request.is_admitted()});
+        .is_urgent = request.is_admitted(),
+        .document_ranges = DecodeRanges(variant.document_ranges())});
     for (const SpanDirectory::Match& match :
          variants.matches.emplace_back(FindMatches(view, variant))) {
       new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});

@@ -18,12 +18,11 @@ constexpr size_t kMaxOwnerCount = 8;
 constexpr Duration kUnstoredOwnerLifetime = std::chrono::seconds(20);
 
 // Plans with equal keys are the same to the scheduler. A layout key covers the compression.
-using PlanKey = std::pair<std::string, std::vector<int>>;
+using PlanKey = std::tuple<std::string, std::vector<TokenRange>, std::vector<TokenRange>>;
 
 PlanKey BuildPlanKey(const wire::SpanIdentity& identity, const wire::Plan& plan) {
-  PlanKey key(identity.layout_key(), std::vector<int>(plan.slices_size()));
-  std::ranges::transform(plan.slices(), key.second.begin(), &wire::TokenRange::end);
-  return key;
+  return {identity.layout_key(), DecodeRanges(plan.slices()),
+          DecodeRanges(plan.seven_bit_ranges())};
 }
 
 // Allocator headers, map nodes and names add about half to what protobuf reports.

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "plan/record.h"
+#include "plan/token_ranges.h"
 
 namespace seqsplit {
 namespace {
@@ -23,15 +24,22 @@ size_t CountKeyBytes(TokenRange range) {
 
 // The end of the span's own slice is left out, because no row depends on a later position. So are
 // the kept ranges, because the block keys cover the tokens that they yield. Rows do depend on
-// the kind of summary that their slice has seen.
+// the kind of summary that their slice has seen. The 7-bit ranges are a field of the identity,
+// because the start of a span can serve a plan that differs in later ones.
 std::string ComputeLayoutKey(Plan plan, int position) {
   const bool is_coarse = FindSummaryKind(plan, position) == ContextKind::kCoarseSummary;
   plan.kept_ranges.clear();
   plan.gap_tokens.clear();
   plan.excerpt_note = {};
+  plan.seven_bit_ranges.clear();
   plan.slices.resize(FindSliceIndex(plan, position) + 1);
   plan.slices.back().end = plan.slices.back().begin;
   return ComputeKey(ComputePlanId(plan) + (is_coarse ? "coarse" : ""));
+}
+
+void SetSevenBitRanges(std::span<const TokenRange> ranges, wire::SpanIdentity& identity) {
+  *identity.mutable_seven_bit_ranges() =
+      EncodeRanges(ClipRanges(ranges, {0, identity.range().end()}));
 }
 
 bool IsWellFormed(const wire::SpanIdentity& identity) {
@@ -64,6 +72,7 @@ wire::SpanIdentity IdentifySpan(const Plan& plan, std::string_view block_keys,
   identity.set_layout_key(ComputeLayoutKey(plan, span.range.begin));
   const size_t offset = std::min(GetKeyOffset(span.range.begin), block_keys.size());
   identity.set_block_keys(std::string(block_keys.substr(offset, CountKeyBytes(span.range))));
+  SetSevenBitRanges(plan.seven_bit_ranges, identity);
   return identity;
 }
 
@@ -75,6 +84,7 @@ wire::SpanIdentity CutSpan(wire::SpanIdentity identity, int end) {
   if (end <= identity.range().begin() || end >= identity.range().end()) return identity;
   identity.mutable_range()->set_end(end);
   identity.mutable_block_keys()->resize(CountKeyBytes(DecodeRange(identity.range())));
+  SetSevenBitRanges(DecodeRanges(identity.seven_bit_ranges()), identity);
   return identity;
 }
 
@@ -95,7 +105,9 @@ int FindMatchingEnd(const wire::SpanIdentity& identity, std::string_view block_k
 int FindUsableEnd(const wire::SpanIdentity& identity, const Plan& plan,
                   std::string_view block_keys) {
   const TokenRange range = DecodeRange(identity.range());
-  const int matching_end = FindMatchingEnd(identity, block_keys);
+  const int matching_end = std::min(
+      FindMatchingEnd(identity, block_keys),
+      FindFirstDifference(DecodeRanges(identity.seven_bit_ranges()), plan.seven_bit_ranges));
   const bool is_usable = matching_end > range.begin && !plan.slices.empty() &&
                          IsTaskBoundary(plan, range.begin) &&
                          FindSliceIndex(plan, range.begin) == FindSliceIndex(plan, range.end - 1) &&

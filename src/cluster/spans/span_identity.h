@@ -1,9 +1,9 @@
 #pragma once
 
 // Content addresses of spans. A span's bytes are determined by its kind and range, by the model,
-// numerics, compression and slice boundaries before it (its layout key), and by all tokens up to
-// the end of its last block (its block keys). Block keys include the cache scope, so only one group
-// shares a span.
+// numerics, compression and slice boundaries before it (its layout key), by the 7-bit positions up
+// to its end, and by all tokens up to the end of its last block (its block keys). Block keys
+// include the cache scope, so only one group shares a span.
 
 #include <string>
 #include <string_view>
@@ -51,7 +51,8 @@ std::string ComputeSpanName(const wire::SpanIdentity& identity);
 // if no block was, or if `identity` is malformed.
 int FindMatchingEnd(const wire::SpanIdentity& identity, std::string_view block_keys);
 
-// Returns FindMatchingEnd if the span also fits `plan`, and otherwise its begin.
+// Returns FindMatchingEnd if the span also fits `plan`, and otherwise its begin. The result is
+// before any position that `plan` gives another precision.
 int FindUsableEnd(const wire::SpanIdentity& identity, const Plan& plan,
                   std::string_view block_keys);
 

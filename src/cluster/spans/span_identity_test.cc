@@ -55,6 +55,28 @@ TEST_F(SpanIdentityTest, RowsThatSawCoarseSummariesAreNotUsableInAnOpenSlice) {
   }
 }
 
+TEST_F(SpanIdentityTest, IsUsableUpToTheBlockOfTheFirstDifferentPrecision) {
+  const std::string keys = BlockKeyChain(header_).GetKeys();
+  const auto build_plan = [](TokenRange seven_bit_range) {
+    return Plan{.slices = {{0, 512}, {512, 1024}},
+                .compression = {.has_seven_bit_documents = true},
+                .seven_bit_ranges = {seven_bit_range}};
+  };
+  const auto identify_rows = [&](TokenRange seven_bit_range, int end) {
+    return IdentifySpan(build_plan(seven_bit_range), keys, {ContextKind::kRows, {512, end}});
+  };
+  const wire::SpanIdentity identity = identify_rows({64, 900}, 1024);
+  EXPECT_EQ(FindUsableEnd(identity, build_plan({64, 900}), keys), 1024);
+  EXPECT_EQ(FindUsableEnd(identity, build_plan({64, 901}), keys), 896);
+  EXPECT_EQ(FindUsableEnd(identity, build_plan({64, 700}), keys), 640);
+  EXPECT_EQ(FindUsableEnd(identity, build_plan({65, 900}), keys), 512);
+  EXPECT_EQ(FindUsableEnd(identity, DecodePlan(header_.plan()), keys), 512);
+  EXPECT_EQ(FindUsableEnd(identity_, build_plan({64, 900}), keys), 512);
+  EXPECT_NE(ComputeSpanName(identity), ComputeSpanName(identify_rows({64, 901}, 1024)));
+  EXPECT_EQ(ComputeSpanName(CutSpan(identity, 896)),
+            ComputeSpanName(identify_rows({64, 901}, 896)));
+}
+
 TEST_F(SpanIdentityTest, IsNotUsableByAnotherPrincipal) {
   EXPECT_EQ(FindUsableEndIn(MakeHeader(1024, 512, "bob")), 512);
 }

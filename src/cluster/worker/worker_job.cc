@@ -79,7 +79,7 @@ Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
   }
   SEQSPLIT_RETURN_IF_ERROR(
       ValidatePlan(plan_, header_->prompt_tokens_size(), model.layer_count * model.kv_head_count));
-  cost_model_ = std::make_unique<const CostModel>(model, plan_.compression);
+  cost_model_ = std::make_unique<const CostModel>(CostModel::CreateForPlan(model, plan_));
   for (const wire::PlacedTask& placed : assignment.tasks()) {
     SEQSPLIT_RETURN_IF_ERROR(OpenTask(placed));
   }

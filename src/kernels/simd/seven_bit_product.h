@@ -104,7 +104,8 @@ class SevenBitProduct {
       tiles_.step_count = std::min(kSegmentStepCount, total_step_count - step);
       const int byte_count = tiles_.step_count * step_byte_count;
       tiles_.segments = task_.input_codes.GetSegment(0, step / kSegmentStepCount);
-      tiles_.prefetch = is_last_chunk_ ? static_cast<const std::byte*>(next_panel) : stored + byte_count;
+      tiles_.prefetch =
+          is_last_chunk_ ? static_cast<const std::byte*>(next_panel) : stored + byte_count;
       if (shape.format == WeightFormat::kInt8) {
         word_sum.AddLanes(tiles_.HalveWeights(reinterpret_cast<const int8_t*>(stored)));
       } else {

@@ -1,5 +1,7 @@
 #include "node/models/warm_up.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <future>
@@ -7,6 +9,7 @@
 
 #include "engine/executor.h"
 #include "kernels/hardware_limits.h"
+#include "kernels/seven_bit_kernels.h"
 #include "node/host/cpu_share_meter.h"
 
 namespace seqsplit {
@@ -58,6 +61,11 @@ Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& plan
   const double seconds =
       1e-6 * times_us.at((times_us.size() - 1) / 2) * std::max(shape.layer_count - 1, 1);
   ThreadPool pool(thread_count);
+  if (shape.hidden_size >= kMinSevenBitHiddenSize) {
+    const SevenBitChoice choice = SelectFastestSevenBitKernel(pool);
+    spdlog::info("7-bit rows use the {} kernel, at {:.2f} times the rate of 8-bit rows",
+                 choice.kernel_name, choice.speedup);
+  }
   return ComputeRates{
       planner.CountOperations(DecodePlan(task.header->plan()), task.range) / seconds,
       MeasureMemoryBandwidth(pool)};

@@ -14,7 +14,7 @@ struct ComputeRates {
 };
 
 // Times a short prefill and a memory scan, and blocks meanwhile. The prefill rate is corrected to
-// what it would be without other programs.
+// what it would be without other programs. Also selects the process's 7-bit kernel.
 Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& planner,
                                          int thread_count);
 

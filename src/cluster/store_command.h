@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "cluster/replication.pb.h"
+#include "cluster/replication/packed_summaries.h"
 
 namespace seqsplit {
 
@@ -122,7 +123,7 @@ struct StoreEvent {
 struct StoreSnapshot {
   wire::StoreState state;  // Its disk_id is 0 in a new store.
   std::vector<wire::CatalogEntry> catalog;
-  std::vector<wire::RecordSummary> records;
+  PackedSummaries records;
   std::optional<Error> failure;  // Set if the store is unusable. The node then holds no copies.
 };
 

@@ -83,8 +83,8 @@ TEST_F(RestoredStoreTest, TheLongestCopyGetsTheKeyDecisionOfAShorterOne) {
       RestoreArchives({WriteArchive(2, {decided}),
                        WriteArchive(1, {BuildRecord("record", 3), BuildRecord("record", 40)})});
   ASSERT_THAT(snapshot.records, testing::SizeIs(1));
-  EXPECT_EQ(snapshot.records[0].token_count(), 40);
-  EXPECT_TRUE(snapshot.records[0].metadata().key_vote().is_decided());
+  EXPECT_EQ(snapshot.records.Unpack(0).token_count(), 40);
+  EXPECT_TRUE(snapshot.records.Unpack(0).metadata().key_vote().is_decided());
 }
 
 TEST_F(RestoredStoreTest, AFinalLengthCutsTheCopiesOfItsOwnClusterOnly) {
@@ -98,7 +98,7 @@ TEST_F(RestoredStoreTest, AFinalLengthCutsTheCopiesOfItsOwnClusterOnly) {
       1, {BuildRecord("record", 9),
           BuildCatalogEntry(wire::CatalogEntry::REGISTRY, "restore/00000000000000000007", "7")});
   const StoreSnapshot snapshot = RestoreArchives({cancelled, continued});
-  EXPECT_EQ(snapshot.records.at(0).token_count(), 9);
+  EXPECT_EQ(snapshot.records.Unpack(0).token_count(), 9);
   const auto marker = std::ranges::find(snapshot.catalog, "record", &wire::CatalogEntry::key);
   ASSERT_NE(marker, snapshot.catalog.end());
   EXPECT_EQ(ParseFinalLength(*marker), std::nullopt);

@@ -367,7 +367,7 @@ TEST_F(RecordErasureTest, UpgradeMovesTheMetadataOfListsOutOfTheSummary) {
     PutLegacyRecord(database, copy);
   }
   Reopen();
-  const wire::RecordSummary summary = store_->LoadSnapshot().records.at(0);
+  const wire::RecordSummary summary = store_->LoadSnapshot().records.Unpack(0);
   EXPECT_FALSE(summary.SerializeAsString().contains("tools"));
   EXPECT_EQ(summary.metadata().prompt_key_hash(), HashPromptKey("k"));
   EXPECT_EQ(Execute(ReadListedMetadata{{"a"}}).listed_metadata.at(0),

@@ -113,7 +113,7 @@ TEST_F(RecordStoreTest, ContentSurvivesReopening) {
   const StoreSnapshot snapshot = store_->LoadSnapshot();
   EXPECT_EQ(snapshot.state.disk_id(), 7);
   EXPECT_EQ(snapshot.catalog.size(), 1);
-  EXPECT_EQ(snapshot.records.at(0).token_count(), 3);
+  EXPECT_EQ(snapshot.records.Unpack(0).token_count(), 3);
   EXPECT_EQ(Execute(ReadStoredRecord{"a"}).copy.value().SerializeAsString(),
             MakeWrite("a", 0, 3).request.copy().SerializeAsString());
 }
@@ -300,7 +300,7 @@ TEST_F(RecordStoreTest, FollowUpOfSchema4GetsItsFirstMessageHash) {
       ASSERT_TRUE(database.Execute(fmt::format("PRAGMA user_version = {}", schema_version)));
     }
     Reopen();
-    EXPECT_EQ(store_->LoadSnapshot().records.at(0).metadata().first_message_hash(),
+    EXPECT_EQ(store_->LoadSnapshot().records.Unpack(0).metadata().first_message_hash(),
               schema_version == 5 ? 0 : HashPromptKey(FormatLegacyFirstMessageKey(5)));
   }
 }

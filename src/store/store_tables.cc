@@ -104,7 +104,7 @@ Result<StoreSnapshot> StoreTables::LoadSnapshot() {
   SEQSPLIT_ASSIGN_OR_RETURN(snapshot.catalog, catalog_.ReadAll());
   SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(StoredRecord record, DecodeSummary(value));
-    snapshot.records.push_back(std::move(record.summary));
+    snapshot.records.Add(record.summary);
     return {};
   }));
   return snapshot;

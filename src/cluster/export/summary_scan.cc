@@ -59,21 +59,13 @@ void HandleScanRequest(ReplicationContext& context, const Replica& replica,
   wire::ScanReply& reply = *message.mutable_scan_reply();
   reply.set_is_restored(HasAllCopies(context, context.view.self));
   reply.set_slot(context.storage_set.GetSlot());
-  const SummaryMap& copies = replica.GetRecords();
-  const SummaryMap& releases = replica.GetReleasedSummaries();
-  auto copy = copies.upper_bound(request.after_response_id());
-  auto release = releases.upper_bound(request.after_response_id());
-  while (copy != copies.end() || release != releases.end()) {
-    if (reply.summaries_size() == kMaxReplySummaryCount) {
-      reply.set_is_truncated(true);
-      break;
-    }
-    const bool is_copy_next =
-        release == releases.end() || (copy != copies.end() && copy->first < release->first);
-    wire::RecordSummary& summary = *reply.add_summaries();
-    summary = (is_copy_next ? copy++ : release++)->second.Unpack();
-    summary.clear_locations();
+  auto summary = replica.FindNextSummary(request.after_response_id());
+  while (summary && reply.summaries_size() < kMaxReplySummaryCount) {
+    summary->clear_locations();
+    const wire::RecordSummary& added = *reply.add_summaries() = *std::move(summary);
+    summary = replica.FindNextSummary(added.metadata().response_id());
   }
+  reply.set_is_truncated(summary.has_value());
   context.messenger.Reply(address, std::move(message));
 }
 

@@ -18,7 +18,7 @@ void BackgroundMonitor::HandleTick(bool can_continue) {
                 [&](const auto& entry) { return !response_ids.contains(entry.first); });
   for (const std::string& response_id : response_ids) {
     Progress& progress = progress_by_response_id_[response_id];
-    const wire::RecordSummary summary = replica_.GetRecords().at(response_id).Unpack();
+    const wire::RecordSummary summary = replica_.GetRecords().GetSummary(response_id);
     const int token_count = summary.token_count();
     if (std::exchange(progress.token_count, token_count) != token_count ||
         context_.catalog.IsRevoked(summary.metadata().principal()) ||

@@ -26,8 +26,8 @@ void KeyAnnouncer::HandleOffer(const ReplyAddress& address, const wire::RecordId
   wire::RecordIdList& reply = *message.mutable_key_offer_reply();
   for (const std::string& response_id : offer.response_ids()) {
     bool is_known = false;
-    if (const PackedSummary* packed = FindSummary(response_id)) {
-      const wire::RecordSummary summary = packed->Unpack();
+    if (const auto found = replica_.FindSummary(response_id)) {
+      const wire::RecordSummary& summary = *found;
       const bool has_key = !summary.metadata().idempotency_key().empty();
       is_known = context_.store.GetStatus().lacks_key_votes()
                      ? has_key && summary.metadata().key_vote().is_decided()
@@ -123,51 +123,30 @@ void KeyAnnouncer::AdvancePass(const NodeId& node, Pass& pass) {
   }
 }
 
-const PackedSummary* KeyAnnouncer::FindSummary(const std::string& response_id) const {
-  for (const SummaryMap* summaries : {&replica_.GetRecords(), &replica_.GetReleasedSummaries()}) {
-    if (const auto found = summaries->find(response_id); found != summaries->end())
-      return &found->second;
-  }
-  return nullptr;
-}
-
-// One cursor serves both maps, because a summary can move between them.
-const SummaryMap::value_type* KeyAnnouncer::FindNextSummary(const Pass& pass) const {
-  const auto find_next = [&](const SummaryMap& summaries) {
-    const auto next = summaries.upper_bound(*pass.cursor);
-    return next == summaries.end() ? nullptr : &*next;
-  };
-  const auto* copy = find_next(replica_.GetRecords());
-  const auto* released =
-      pass.parameters.is_full ? find_next(replica_.GetReleasedSummaries()) : nullptr;
-  return released == nullptr || (copy != nullptr && copy->first < released->first) ? copy
-                                                                                   : released;
-}
-
 void KeyAnnouncer::SendOffer(const NodeId& node, Pass& pass) {
   const bool is_full = pass.parameters.is_full;
   wire::ReplicationMessage message;
   for (int count = 0; count < kMaxVisitedRecordCount * (is_full ? kFullPassBatchFactor : 1);
        ++count) {
-    const auto* entry = FindNextSummary(pass);
-    if (entry == nullptr) {
+    const auto summary = is_full ? replica_.FindNextSummary(pass.cursor.value())
+                                 : replica_.GetRecords().FindNext(pass.cursor.value());
+    if (!summary) {
       pass.cursor.reset();
       break;
     }
-    pass.cursor = entry->first;
-    const wire::RecordSummary summary = entry->second.Unpack();
-    if ((is_full || IsCommitted(summary)) && !summary.metadata().idempotency_key().empty())
-      message.mutable_key_offer_request()->add_response_ids(entry->first);
+    pass.cursor = summary->metadata().response_id();
+    if ((is_full || IsCommitted(*summary)) && !summary->metadata().idempotency_key().empty())
+      message.mutable_key_offer_request()->add_response_ids(*pass.cursor);
   }
   if (message.has_key_offer_request()) SendRequest(node, pass, std::move(message));
 }
 
 void KeyAnnouncer::SendVotes(const NodeId& node, Pass& pass) {
   while (!pass.requested_ids.empty() && pass.pending_reply_count < kMaxPendingVoteCount) {
-    const PackedSummary* packed = FindSummary(pass.requested_ids.back());
+    const auto found = replica_.FindSummary(pass.requested_ids.back());
     pass.requested_ids.pop_back();
-    if (packed == nullptr) continue;
-    const wire::RecordSummary summary = packed->Unpack();
+    if (!found) continue;
+    const wire::RecordSummary& summary = *found;
     // The receiver does not reply to a vote without a key.
     if (summary.metadata().idempotency_key().empty()) continue;
     wire::ReplicationMessage message;

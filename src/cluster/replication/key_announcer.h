@@ -53,10 +53,6 @@ class KeyAnnouncer {
   PassParameters SelectParameters(const NodeId& node) const;
   void StartPass(const NodeId& node);
   void AdvancePass(const NodeId& node, Pass& pass);
-  // Returns the summary of the copy or the released one, or null.
-  const PackedSummary* FindSummary(const std::string& response_id) const;
-  // Returns null if `pass` has visited all summaries.
-  const SummaryMap::value_type* FindNextSummary(const Pass& pass) const;
   void SendOffer(const NodeId& node, Pass& pass);
   void SendVotes(const NodeId& node, Pass& pass);
   void SendRequest(const NodeId& node, Pass& pass, wire::ReplicationMessage message);

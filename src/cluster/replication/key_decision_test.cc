@@ -608,7 +608,7 @@ TEST(KeyDecisionTest, ReleasedCopyKeepsItsVote) {
   cluster.RunFor(5s);
   ASSERT_THAT(cluster.ListHolders(id), ElementsAre(1, 2, 3));
   const wire::RecordMetadata metadata =
-      cluster.GetNode(0).store->LoadSnapshot().records.at(0).metadata();
+      cluster.GetNode(0).store->LoadSnapshot().records.Unpack(0).metadata();
   EXPECT_EQ(metadata.idempotency_key(), "key");
   EXPECT_TRUE(metadata.key_vote().is_decided());
 }

@@ -26,7 +26,7 @@ void KeyResolver::HandleTick() {
             .first->second;
     if (!can_start || context_.core.now < due_time || resolutions_.size() >= kMaxResolutionCount)
       continue;
-    const wire::RecordSummary summary = replica_.GetRecords().at(response_id).Unpack();
+    const wire::RecordSummary summary = replica_.GetRecords().GetSummary(response_id);
     wire::RecordMetadata record = summary.metadata();
     if (!summary.locations().empty()) record.mutable_key_vote()->set_is_committed(true);
     if (IsSuperseded(record) && !PrecedesKeyDeletion(context_.catalog, record)) {

@@ -67,7 +67,7 @@ TEST(LocalStoreTest, PurgeQueuesABoundedNumberOfErasures) {
 size_t CountHeapBytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 // 200,000 records then take under half of the memory that a node may use beyond its budget.
-TEST(LocalStoreTest, IndexTakesUnder640BytesForARecord) {
+TEST(LocalStoreTest, IndexTakesUnder200BytesForARecord) {
   constexpr int kRecordCount = 20'000;
   TestCluster cluster(3);
   cluster.api_metadata = R"({"prompt_time":{"prompt_key":"key"}})";
@@ -75,18 +75,18 @@ TEST(LocalStoreTest, IndexTakesUnder640BytesForARecord) {
   cluster.GetReplication(0).CloseRecord(id);
   cluster.RunFor(1s);
   StoreSnapshot stored = cluster.GetNode(0).store->LoadSnapshot();
-  wire::RecordSummary summary = stored.records.at(0);
+  wire::RecordSummary summary = stored.records.Unpack(0);
   ASSERT_EQ(summary.locations_size(), 3);
   summary.mutable_metadata()->set_principal(std::string(20, 'p'));
 
   const size_t start_byte_count = CountHeapBytes();
   for (int index = 0; index < kRecordCount; ++index) {
     summary.mutable_metadata()->set_response_id(fmt::format("resp_{:032}", index));
-    stored.records.push_back(summary);
+    stored.records.Add(summary);
   }
   CoreContext context;
   const Replication replication(context, cluster.GetNode(0).view, {}, std::move(stored));
-  EXPECT_LT(CountHeapBytes() - start_byte_count, kRecordCount * 640);
+  EXPECT_LT(CountHeapBytes() - start_byte_count, kRecordCount * 200);
 }
 
 TEST(LocalStoreTest, RecordWhosePurgeFailedIsNotLostAfterARestart) {

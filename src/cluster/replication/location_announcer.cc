@@ -22,15 +22,14 @@ void LocationAnnouncer::HandleTick() {
     next_pass_time_ = context_.core.now + pass_interval_;
     cursor_ = "";
   }
-  const auto& records = replica_.GetRecords();
-  auto record = records.lower_bound(*cursor_);
   for (int record_count = 0, message_count = 0;
-       record != records.end() && record_count < kMaxRecordCountPerTick &&
-       message_count < kMaxMessageCountPerTick;
-       ++record, ++record_count) {
-    message_count += AnnounceLocations(record->second.Unpack());
+       record_count < kMaxRecordCountPerTick && message_count < kMaxMessageCountPerTick;
+       ++record_count) {
+    const std::optional<wire::RecordSummary> summary = replica_.GetRecords().FindNext(*cursor_);
+    if (!summary) return cursor_.reset();
+    cursor_ = summary->metadata().response_id();
+    message_count += AnnounceLocations(*summary);
   }
-  cursor_ = record == records.end() ? std::nullopt : std::optional(record->first);
 }
 
 void LocationAnnouncer::DetectStoreChange() {

@@ -29,7 +29,7 @@ class LocationAnnouncer {
   ReplicationContext& context_;
   const Replica& replica_;
   std::map<NodeId, ConnectionEpoch> epochs_;  // Of the long-term replicas.
-  std::optional<std::string> cursor_;         // The next record of the current pass.
+  std::optional<std::string> cursor_;         // The last ID that the current pass visited.
   Duration pass_interval_{0};
   Instant next_pass_time_ = Instant::max();
 };

@@ -24,7 +24,7 @@ void RecordAudit::HandleRequest(const ReplyAddress& address, const wire::RecordI
   wire::ReplicationMessage message;
   wire::RecordIdList& reply = *message.mutable_audit_reply();
   for (const std::string& response_id : request.response_ids()) {
-    if (replica_.GetRecords().contains(response_id)) reply.add_response_ids(response_id);
+    if (replica_.GetRecords().Contains(response_id)) reply.add_response_ids(response_id);
   }
   context_.messenger.Reply(address, std::move(message));
 }
@@ -37,7 +37,7 @@ bool RecordAudit::IsRunning() const {
 int RecordAudit::CountLostRecords() const {
   // A deletion or an expiry erases the summary.
   return static_cast<int>(std::ranges::count_if(lost_ids_, [&](const std::string& response_id) {
-    return replica_.GetReleasedSummaries().contains(response_id);
+    return replica_.GetReleasedSummaries().Contains(response_id);
   }));
 }
 
@@ -122,14 +122,15 @@ void RecordAudit::StartBatch() {
   wire::ReplicationMessage request;
   request.set_is_repair(true);
   wire::RecordIdList& ids = *request.mutable_audit_request();
-  auto entry = summaries.upper_bound(*cursor_);
-  if (entry == summaries.end()) return FinishPass();
-  for (int count = 0; entry != summaries.end() && count < kBatchRecordCount; ++entry, ++count) {
-    cursor_ = entry->first;
-    const wire::RecordSummary summary = entry->second.Unpack();
-    if (!ProvesCommit(summary) || summary.metadata().is_temporary()) continue;
-    ids.add_response_ids(entry->first);
-    missing_ids_.insert(entry->first);
+  std::optional<wire::RecordSummary> summary = summaries.FindNext(*cursor_);
+  if (!summary) return FinishPass();
+  for (int count = 0; summary && count < kBatchRecordCount; ++count) {
+    const std::string& response_id = cursor_.emplace(summary->metadata().response_id());
+    if (ProvesCommit(*summary) && !summary->metadata().is_temporary()) {
+      ids.add_response_ids(response_id);
+      missing_ids_.insert(response_id);
+    }
+    summary = summaries.FindNext(response_id);
   }
   broadcast_.emplace(context_, Broadcast::Audience::kStorageSet, std::move(request));
 }
@@ -137,9 +138,8 @@ void RecordAudit::StartBatch() {
 void RecordAudit::FinishPass() {
   const auto& summaries = replica_.GetReleasedSummaries();
   std::erase_if(missing_ids_, [&](const std::string& response_id) {
-    const auto summary = summaries.find(response_id);
-    return summary == summaries.end() ||
-           context_.clock.IsExpired(summary->second.Unpack().metadata());
+    const auto summary = summaries.Find(response_id);
+    return !summary || context_.clock.IsExpired(summary->metadata());
   });
   lost_ids_.clear();
   std::ranges::set_intersection(missing_ids_, previous_missing_ids_,

@@ -43,11 +43,11 @@ void RecordRepair::Poll() {
 }
 
 void RecordRepair::StartRepair(const std::string& response_id) {
-  const auto record = replica_.GetRecords().find(response_id);
-  if (running_.contains(response_id) || record == replica_.GetRecords().end()) return;
+  const auto record = replica_.GetRecords().Find(response_id);
+  if (running_.contains(response_id) || !record) return;
   running_[response_id] = {
       std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair),
-      context_.core.now, record->second.Unpack().token_count()};
+      context_.core.now, record->token_count()};
 }
 
 void RecordRepair::StartSurplusRepair() {
@@ -110,7 +110,7 @@ int RecordRepair::CountUnderReplicatedRecords() const {
 }
 
 bool RecordRepair::HasPendingRepairs(const NodeId& node, uint64_t disk_id) const {
-  if (replica_.GetRecords().empty()) return false;
+  if (replica_.GetRecords().size() == 0) return false;
   const auto live = live_disk_ids_.find(node);
   if (live == live_disk_ids_.end() || live->second != disk_id || scan_cursor_) return true;
   return context_.directory.GetTargetReplicaCount() >= kCommitMachineCount &&
@@ -136,12 +136,12 @@ void RecordRepair::UpdatePendingRepairs() {
 }
 
 void RecordRepair::ContinueScan() {
-  const auto& records = replica_.GetRecords();
-  auto record = records.lower_bound(*scan_cursor_);
-  for (int count = 0; count < kScanStepRecordCount && record != records.end(); ++count, ++record) {
-    EvaluateRecord(record->first, /*was_written=*/false);
+  for (int count = 0; count < kScanStepRecordCount && scan_cursor_; ++count) {
+    const auto record = replica_.GetRecords().FindNext(*scan_cursor_);
+    if (!record) return scan_cursor_.reset();
+    scan_cursor_ = record->metadata().response_id();
+    EvaluateRecord(*scan_cursor_, /*was_written=*/false);
   }
-  scan_cursor_ = record == records.end() ? std::nullopt : std::optional(record->first);
 }
 
 int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
@@ -156,23 +156,21 @@ int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
 }
 
 void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_written) {
-  const auto record = replica_.GetRecords().find(response_id);
-  const wire::RecordSummary summary =
-      record == replica_.GetRecords().end() ? wire::RecordSummary() : record->second.Unpack();
+  const auto record = replica_.GetRecords().Find(response_id);
+  const wire::RecordSummary summary = record.value_or(wire::RecordSummary());
   const auto pending = pending_.find(response_id);
   // What a scan finds can be of any age.
   const Instant detection_time = was_written ? context_.core.now : Instant::min();
-  const int live_count =
-      record == replica_.GetRecords().end() ? kReplicaCount : CountLiveReplicas(summary);
-  if (record != replica_.GetRecords().end() && live_count >= kReplicaCount &&
+  const int live_count = !record ? kReplicaCount : CountLiveReplicas(summary);
+  if (record && live_count >= kReplicaCount &&
       (summary.locations_size() > kReplicaCount ||
        !IsListed(summary.locations(), context_.view.self))) {
     surplus_ids_.insert(response_id);
   } else {
     surplus_ids_.erase(response_id);
   }
-  if (record != replica_.GetRecords().end() && live_count >= kReplicaCount &&
-      live_disk_ids_.contains(context_.view.self) && IsOldestCopy(summary, summary.locations())) {
+  if (record && live_count >= kReplicaCount && live_disk_ids_.contains(context_.view.self) &&
+      IsOldestCopy(summary, summary.locations())) {
     // The repair retains this copy and releases a newer one.
     Schedule(response_id, Duration(0), detection_time);
   } else if (live_count >= target_replica_count_) {

@@ -47,16 +47,16 @@ void AddListedMetadata(StoreEvent event, wire::ListReply& reply) {
   }
 }
 
-// Checks the summaries from `cursor` on, and advances it.
-std::vector<std::string> FindExpiredIds(const SummaryMap& summaries, const ClusterClock& clock,
+// Checks the summaries after `cursor`, and advances it.
+std::vector<std::string> FindExpiredIds(const SummaryIndex& summaries, const ClusterClock& clock,
                                         std::string& cursor) {
   std::vector<std::string> expired_ids;
-  auto entry = summaries.lower_bound(cursor);
-  for (int count = 0; count < kExpiryCheckCountPerTick && entry != summaries.end();
-       ++count, ++entry) {
-    if (clock.IsExpired(entry->second.Unpack().metadata())) expired_ids.push_back(entry->first);
+  for (int count = 0; count < kExpiryCheckCountPerTick; ++count) {
+    const std::optional<wire::RecordSummary> summary = summaries.FindNext(cursor);
+    cursor = summary ? summary->metadata().response_id() : "";
+    if (!summary) break;
+    if (clock.IsExpired(summary->metadata())) expired_ids.push_back(cursor);
   }
-  cursor = entry == summaries.end() ? "" : entry->first;
   return expired_ids;
 }
 
@@ -102,14 +102,39 @@ bool ProvesCommit(const wire::RecordSummary& released_summary) {
          released_summary.metadata().key_vote().is_committed();
 }
 
-Replica::Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records)
-    : context_(context) {
-  for (wire::RecordSummary& summary : stored_records) {
+Replica::Replica(ReplicationContext& context, PackedSummaries summaries)
+    : context_(context), summaries_(std::move(summaries)) {
+  std::vector<SummarySlot> erased_slots;
+  wire::RecordSummary summary;
+  for (SummarySlot slot = 0; slot < summaries_.GetSlotCount(); ++slot) {
+    summaries_.UnpackTo(slot, summary);
     // Before the upgrade each node had its own retention period, so a listed copy can have expired.
-    if (context_.storage_set.AwaitsUpgrade()) summary.clear_locations();
-    IndexRecord(std::exchange(summary, {}));
+    if (context_.storage_set.AwaitsUpgrade()) {
+      summary.clear_locations();
+      summaries_.Replace(slot, summary);
+    }
+    (summary.is_released() ? released_summaries_ : records_).StageSlot(slot, summary);
+    TrackRecord(summary);
+    if (context_.catalog.IsErased(summary.metadata())) erased_slots.push_back(slot);
+  }
+  records_.IndexStagedSlots();
+  released_summaries_.IndexStagedSlots();
+  for (const SummarySlot slot : erased_slots) {
+    if (summaries_.IsUsed(slot)) ApplyMarkers(summaries_.Unpack(slot));
   }
   changed_records_.clear();
+}
+
+std::optional<wire::RecordSummary> Replica::FindSummary(const std::string& response_id) const {
+  return records_.Find(response_id).or_else([&] { return released_summaries_.Find(response_id); });
+}
+
+std::optional<wire::RecordSummary> Replica::FindNextSummary(const std::string& response_id) const {
+  std::optional<wire::RecordSummary> copy = records_.FindNext(response_id);
+  std::optional<wire::RecordSummary> released = released_summaries_.FindNext(response_id);
+  if (!released || (copy && copy->metadata().response_id() < released->metadata().response_id()))
+    return copy;
+  return released;
 }
 
 void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request,
@@ -203,9 +228,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
     return;
   }
   ReadListedMetadata read{.max_byte_count = kMaxListedMetadataByteCount};
-  list_index_.VisitCandidates(request, [&](const std::string& response_id) {
-    const wire::RecordSummary summary = records_.at(response_id).Unpack();
-    if (!ListIndex::IsMatch(request, summary.metadata())) return true;
+  records_.VisitMatches(request, [&](const wire::RecordSummary& summary) {
     if (summary.metadata().is_temporary()) return true;
     if (reply.records_size() == std::clamp(request.limit(), 1, kMaxListedRecordCount)) {
       SetNextCursor(reply.records().rbegin()->metadata(), reply);
@@ -216,7 +239,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
     if (!AwaitsKeyDecision(context_.catalog, summary.metadata()))
       listed.mutable_metadata()->clear_idempotency_key();
     listed.set_token_count(summary.token_count());
-    read.response_ids.push_back(response_id);
+    read.response_ids.push_back(summary.metadata().response_id());
     return true;
   });
   if (reply.records().empty()) {
@@ -236,24 +259,17 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
 
 std::optional<int64_t> Replica::FindCreationTime(const std::string& principal,
                                                  const std::string& response_id) const {
-  const auto found = records_.find(response_id);
-  if (found == records_.end()) return erased_positions_.FindCreationTime(principal, response_id);
-  const wire::RecordMetadata record = found->second.Unpack().metadata();
+  const auto found = records_.Find(response_id);
+  if (!found) return erased_positions_.FindCreationTime(principal, response_id);
+  const wire::RecordMetadata& record = found->metadata();
   return record.principal() == principal ? std::optional(record.created_unix_ms()) : std::nullopt;
 }
 
 void Replica::VisitSummaries(const wire::ListRequest& request,
-                             const std::function<bool(wire::RecordSummary)>& visit) const {
+                             const SummaryIndex::Visitor& visit) const {
   bool continues = true;
-  const auto visit_index = [&](const ListIndex& index, const SummaryMap& summaries) {
-    index.VisitCandidates(request, [&](const std::string& response_id) {
-      wire::RecordSummary summary = summaries.at(response_id).Unpack();
-      if (ListIndex::IsMatch(request, summary.metadata())) continues = visit(std::move(summary));
-      return continues;
-    });
-  };
-  visit_index(list_index_, records_);
-  if (continues) visit_index(released_index_, released_summaries_);
+  records_.VisitMatches(request, [&](const auto& summary) { return continues = visit(summary); });
+  if (continues) released_summaries_.VisitMatches(request, visit);
 }
 
 void Replica::ListKeyRecords(const wire::ListRequest& request, wire::ListReply& reply) const {
@@ -297,7 +313,7 @@ void Replica::HandleKeyVote(const ReplyAddress& address, const wire::RecordMetad
 void Replica::ApplyKeyResolution(const std::string& response_id, KeyOutcome outcome) {
   if (!undecided_ids_.contains(response_id)) return;
   if (outcome == KeyOutcome::kDeleted) return DeleteRecord(response_id);
-  SaveKeyVote save{records_.at(response_id).Unpack().metadata()};
+  SaveKeyVote save{records_.GetSummary(response_id).metadata()};
   wire::KeyVote& vote = *save.record.mutable_key_vote();
   vote.set_is_committed(outcome == KeyOutcome::kResponse);
   vote.set_is_decided(outcome == KeyOutcome::kResponse);
@@ -308,16 +324,16 @@ void Replica::ApplyKeyResolution(const std::string& response_id, KeyOutcome outc
 }
 
 void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
-  const auto found = records_.find(update.response_id());
-  if (found == records_.end()) return;
-  wire::RecordSummary summary = found->second.Unpack();
+  auto found = records_.Find(update.response_id());
+  if (!found) return;
+  wire::RecordSummary& summary = *found;
   if (summary.generation() > update.generation()) return;
   const bool is_newer = update.generation() > summary.generation();
   if (summary.token_count() > update.token_count()) {
     // Two sets of replicas exist, with different lengths. A repair merges them.
     if (is_newer && !summary.locations().empty()) {
       summary.clear_locations();
-      found->second = PackedSummary(summary);
+      records_.Replace(summary);
       changed_records_.insert(update.response_id());
     }
     return;
@@ -334,7 +350,7 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   }
   // If the save is lost, the record is only checked once more after a restart.
   ApplyLocationUpdate(update, summary);
-  found->second = PackedSummary(summary);
+  records_.Replace(summary);
   changed_records_.insert(update.response_id());
   if (can_write) context_.store.Submit(SaveLocations{update});
 }
@@ -345,18 +361,15 @@ void Replica::PurgeRecords(const std::string& principal) {
 }
 
 void Replica::EraseConversation(const std::string& principal, uint64_t conversation_hash) {
-  list_index_.VisitConversation(principal, conversation_hash, [&](const std::string& response_id) {
-    if (context_.catalog.IsConversationDeleted(records_.at(response_id).Unpack().metadata()))
-      queued_deletions_.insert(response_id);
-    return true;
-  });
-  released_index_.VisitConversation(
-      principal, conversation_hash, [&](const std::string& response_id) {
-        if (context_.catalog.IsConversationDeleted(
-                released_summaries_.at(response_id).Unpack().metadata()))
-          queued_summary_erasures_.insert(response_id);
-        return true;
-      });
+  const auto queue_records = [&](const SummaryIndex& index, std::set<std::string>& queue) {
+    index.VisitConversation(principal, conversation_hash, [&](const wire::RecordSummary& summary) {
+      if (context_.catalog.IsConversationDeleted(summary.metadata()))
+        queue.insert(summary.metadata().response_id());
+      return true;
+    });
+  };
+  queue_records(records_, queued_deletions_);
+  queue_records(released_summaries_, queued_summary_erasures_);
   ContinuePurges();
 }
 
@@ -366,11 +379,11 @@ void Replica::EraseReleasedSummaries(std::set<std::string> response_ids) {
 }
 
 void Replica::DeleteRecord(const std::string& response_id) {
-  const auto found = records_.find(response_id);
-  if (found == records_.end()) return;
+  const auto found = records_.Find(response_id);
+  if (!found) return;
   if (!context_.catalog.IsDeleted(response_id)) {
-    context_.catalog.MergeEntry(context_.catalog.BuildMarker(
-        wire::CatalogEntry::DELETION, found->second.Unpack().metadata(), std::nullopt));
+    context_.catalog.MergeEntry(context_.catalog.BuildMarker(wire::CatalogEntry::DELETION,
+                                                             found->metadata(), std::nullopt));
     // The read precedes the erasure in the store's queue.
     context_.store.Submit(ReadStoredRecord{response_id}, [this](const StoreEvent& event) {
       wire::ResponseHeader header;
@@ -415,8 +428,7 @@ void Replica::ContinuePurges() {
 }
 
 void Replica::Erase(const std::string& response_id) {
-  if (const auto found = records_.find(response_id); found != records_.end())
-    erased_positions_.AddRecord(found->second.Unpack().metadata());
+  if (const auto found = records_.Find(response_id)) erased_positions_.AddRecord(found->metadata());
   if (UnindexRecord(response_id) || UnindexReleasedSummary(response_id)) {
     SubmitErasure(response_id);
   }
@@ -425,21 +437,15 @@ void Replica::Erase(const std::string& response_id) {
 bool Replica::UnindexRecord(const std::string& response_id) {
   unfinished_background_ids_.erase(response_id);
   undecided_ids_.erase(response_id);
-  const auto found = records_.find(response_id);
-  if (found == records_.end()) return false;
-  list_index_.Remove(found->first, found->second.Unpack().metadata());
+  if (!records_.Erase(response_id)) return false;
   temporary_ids_.erase(response_id);
-  records_.erase(found);
   changed_records_.insert(response_id);
   return true;
 }
 
 bool Replica::UnindexReleasedSummary(const std::string& response_id) {
-  const auto found = released_summaries_.find(response_id);
-  if (found == released_summaries_.end()) return false;
-  released_index_.Remove(found->first, found->second.Unpack().metadata());
+  if (!released_summaries_.Erase(response_id)) return false;
   temporary_ids_.erase(response_id);
-  released_summaries_.erase(found);
   return true;
 }
 
@@ -462,42 +468,44 @@ void Replica::EraseExpiredRecords() {
   auto id = temporary_ids_.lower_bound(temporary_expiry_cursor_);
   for (int count = 0; count < kExpiryCheckCountPerTick && id != temporary_ids_.end();
        ++count, ++id) {
-    const SummaryMap& summaries = records_.contains(*id) ? records_ : released_summaries_;
-    if (context_.clock.IsExpired(summaries.at(*id).Unpack().metadata())) expired_ids.push_back(*id);
+    if (context_.clock.IsExpired(FindSummary(*id).value().metadata())) expired_ids.push_back(*id);
   }
   temporary_expiry_cursor_ = id == temporary_ids_.end() ? "" : *id;
   for (const std::string& response_id : expired_ids) {
-    if (const auto found = records_.find(response_id); found != records_.end())
-      EraseExpiredContext(context_, found->second.Unpack().metadata());
+    if (const auto found = records_.Find(response_id))
+      EraseExpiredContext(context_, found->metadata());
     Erase(response_id);
   }
 }
 
 void Replica::IndexRecord(const wire::RecordSummary& summary) {
   const std::string& response_id = summary.metadata().response_id();
-  const std::string& principal = summary.metadata().principal();
-  UnindexRecord(response_id);
-  UnindexReleasedSummary(response_id);
-  if (!summary.metadata().idempotency_key().empty()) context_.store.MarkKeyVotesPresent();
-  if (summary.metadata().is_temporary()) temporary_ids_.insert(response_id);
-  if (summary.is_released()) {
-    const auto entry = released_summaries_.try_emplace(response_id, summary).first;
-    if (!summary.metadata().idempotency_key().empty())
-      released_index_.Add(entry->first, summary.metadata());
-    if (context_.catalog.IsConversationDeleted(summary.metadata())) Erase(response_id);
-  } else {
-    list_index_.Add(records_.try_emplace(response_id, summary).first->first, summary.metadata());
-    if (summary.metadata().is_background() && !summary.has_last_token()) {
-      unfinished_background_ids_.insert(response_id);
-    }
-    if (AwaitsKeyDecision(context_.catalog, summary.metadata())) undecided_ids_.insert(response_id);
-    changed_records_.insert(response_id);
-    // The reply to the write carries the record's marker, which ends its response.
-    if (context_.catalog.IsConversationDeleted(summary.metadata())) DeleteRecord(response_id);
-    RestoreGenerationEntry(context_, summary.metadata());
-  }
-  if (context_.catalog.IsPurged(principal)) PurgeRecords(principal);
-  if (context_.catalog.IsDeleted(response_id)) Erase(response_id);
+  if (!UnindexRecord(response_id)) UnindexReleasedSummary(response_id);
+  (summary.is_released() ? released_summaries_ : records_).Add(summary);
+  if (!summary.is_released()) changed_records_.insert(response_id);
+  TrackRecord(summary);
+  ApplyMarkers(summary);
+}
+
+void Replica::TrackRecord(const wire::RecordSummary& summary) {
+  const wire::RecordMetadata& record = summary.metadata();
+  if (!record.idempotency_key().empty()) context_.store.MarkKeyVotesPresent();
+  if (record.is_temporary()) temporary_ids_.insert(record.response_id());
+  if (summary.is_released()) return;
+  if (record.is_background() && !summary.has_last_token())
+    unfinished_background_ids_.insert(record.response_id());
+  if (AwaitsKeyDecision(context_.catalog, record)) undecided_ids_.insert(record.response_id());
+  RestoreGenerationEntry(context_, record);
+}
+
+void Replica::ApplyMarkers(const wire::RecordSummary& summary) {
+  const wire::RecordMetadata& record = summary.metadata();
+  const bool is_conversation_deleted = context_.catalog.IsConversationDeleted(record);
+  // The reply to the write carries the record's marker, which ends its response.
+  if (is_conversation_deleted) DeleteRecord(record.response_id());
+  if (is_conversation_deleted && summary.is_released()) Erase(record.response_id());
+  if (context_.catalog.IsPurged(record.principal())) PurgeRecords(record.principal());
+  if (context_.catalog.IsDeleted(record.response_id())) Erase(record.response_id());
 }
 
 void Replica::SubmitErasure(const std::string& response_id) {

@@ -6,9 +6,8 @@
 
 #include "cluster/replication/erased_positions.h"
 #include "cluster/replication/key_resolution.h"
-#include "cluster/replication/list_index.h"
-#include "cluster/replication/packed_summary.h"
 #include "cluster/replication/replication_context.h"
+#include "cluster/replication/summary_index.h"
 
 namespace seqsplit {
 
@@ -28,7 +27,7 @@ bool ProvesCommit(const wire::RecordSummary& released_summary);
 // deleted, expired and surplus copies. Its index holds only what the store has synced.
 class Replica {
  public:
-  Replica(ReplicationContext& context, std::vector<wire::RecordSummary> stored_records);
+  Replica(ReplicationContext& context, PackedSummaries summaries);
 
   void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request, bool has_lease);
   // Stores a copy that the caller has checked. `on_outcome` runs once that is synced or has failed.
@@ -56,8 +55,12 @@ class Replica {
   // Erases a bounded number of expired copies.
   void EraseExpiredRecords();
 
-  const SummaryMap& GetRecords() const { return records_; }
-  const SummaryMap& GetReleasedSummaries() const { return released_summaries_; }
+  const SummaryIndex& GetRecords() const { return records_; }
+  const SummaryIndex& GetReleasedSummaries() const { return released_summaries_; }
+  // These cover both the copies and the released summaries.
+  const PackedSummaries& GetSummaries() const { return summaries_; }
+  std::optional<wire::RecordSummary> FindSummary(const std::string& response_id) const;
+  std::optional<wire::RecordSummary> FindNextSummary(const std::string& response_id) const;
 
   const std::set<std::string>& GetUnfinishedBackgroundIds() const {
     return unfinished_background_ids_;
@@ -75,14 +78,17 @@ class Replica {
 
  private:
   void IndexRecord(const wire::RecordSummary& summary);
+  // Adds the record to the sets of IDs that it belongs in.
+  void TrackRecord(const wire::RecordSummary& summary);
+  // Erases the indexed record if a marker covers it.
+  void ApplyMarkers(const wire::RecordSummary& summary);
   // Returns false if the index has no copy of the record.
   bool UnindexRecord(const std::string& response_id);
   // The same for a released summary.
   bool UnindexReleasedSummary(const std::string& response_id);
   // Calls `visit` with the copies, and then the released summaries, that match `request`, until it
   // returns false.
-  void VisitSummaries(const wire::ListRequest& request,
-                      const std::function<bool(wire::RecordSummary)>& visit) const;
+  void VisitSummaries(const wire::ListRequest& request, const SummaryIndex::Visitor& visit) const;
   void ListKeyRecords(const wire::ListRequest& request, wire::ListReply& reply) const;
   // Returns the creation time of the principal's record, also of one that was erased recently.
   std::optional<int64_t> FindCreationTime(const std::string& principal,
@@ -95,10 +101,9 @@ class Replica {
                         wire::ReplicationMessage message);
 
   ReplicationContext& context_;
-  SummaryMap records_;
-  ListIndex list_index_;  // Of `records_`.
-  SummaryMap released_summaries_;
-  ListIndex released_index_;  // Of those released summaries that have an idempotency key.
+  PackedSummaries summaries_;
+  SummaryIndex records_{summaries_};
+  SummaryIndex released_summaries_{summaries_};
   std::set<std::string> temporary_ids_;              // Their expiry is checked in a shorter cycle.
   std::set<std::string> unfinished_background_ids_;  // Of `records_`.
   std::set<std::string> undecided_ids_;              // Of `records_`.

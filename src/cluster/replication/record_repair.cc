@@ -1,5 +1,7 @@
 #include "cluster/replication/record_repair.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace seqsplit {
@@ -9,6 +11,8 @@ using std::chrono::milliseconds;
 
 // Bounds the time of one tick, which every heartbeat and token of this node waits for.
 constexpr int kScanStepRecordCount = 1000;
+constexpr int kMaxScheduledCountPerScan = 256;
+constexpr size_t kMaxPendingCount = 8192;  // Above it, as while repairs fail, the backlog waits.
 // Concurrent repairs share disk syncs. Their number grows while they take less than the target, so
 // that large records and slow links or disks keep short queues. See journal/restore-and-merge.md.
 constexpr size_t kMinRepairWindow = 4;
@@ -18,6 +22,8 @@ constexpr Duration kTargetRepairDuration = milliseconds(100);
 constexpr Duration kWriterIdleTimeout = milliseconds(2000);
 // A record that still has two replicas waits this long for a node that may be restarting.
 constexpr Duration kRestartGracePeriod = milliseconds(3000);
+// The same for a record of the backlog. It covers a reboot or an upgrade.
+constexpr Duration kDeferralPeriod = std::chrono::minutes(5);
 constexpr Duration kStartJitter = milliseconds(500);
 constexpr Duration kRepairTimeout = milliseconds(30'000);
 constexpr Duration kRetryDelay = milliseconds(2000);
@@ -26,7 +32,7 @@ constexpr Duration kSurplusRepairInterval = milliseconds(100);
 }  // namespace
 
 RecordRepair::RecordRepair(ReplicationContext& context, Replica& replica)
-    : context_(context), replica_(replica), window_(kMinRepairWindow) {}
+    : context_(context), replica_(replica), backlog_(context.core.now), window_(kMinRepairWindow) {}
 
 void RecordRepair::Poll() {
   // Each running repair awaits a reply, so this bounds the work for each input and stalls none.
@@ -34,12 +40,35 @@ void RecordRepair::Poll() {
   unpolled_input_count_ = 0;
   const Instant now = context_.core.now;
   std::erase_if(running_, [&](const auto& entry) { return PollRepair(entry.first, entry.second); });
-  while (running_.size() < window_ && !queue_.empty() && queue_.begin()->first <= now &&
-         context_.directory.GetTargetReplicaCount() >= kCommitMachineCount) {
-    StartRepair(queue_.extract(queue_.begin()).value().second);
+  while (running_.size() < window_) {
+    const std::optional<std::string> response_id = TakeDueRepair();
+    if (!response_id) break;
+    StartRepair(*response_id);
   }
   if (running_.empty()) window_ = kMinRepairWindow;
   if (running_.empty() && !surplus_ids_.empty() && now >= next_surplus_time_) StartSurplusRepair();
+}
+
+std::optional<std::string> RecordRepair::TakeDueRepair() {
+  const bool is_due = !queue_.empty() && queue_.begin()->first <= context_.core.now;
+  if ((!is_due && (backlog_.CountRecords() == 0 || pending_.size() >= kMaxPendingCount)) ||
+      context_.directory.GetTargetReplicaCount() < kCommitMachineCount) {
+    return std::nullopt;
+  }
+  if (is_due) return queue_.extract(queue_.begin()).value().second;
+  wire::RecordSummary summary;
+  const auto needs_repair = [&](SummarySlot slot) {
+    if (!replica_.GetSummaries().IsUsed(slot)) return false;
+    replica_.GetSummaries().UnpackTo(slot, summary);
+    if (!IsUnderReplicated(summary)) return false;
+    const auto pending = pending_.find(summary.metadata().response_id());
+    // A write has scheduled it since the scan, with a later detection time.
+    if (pending != pending_.end()) pending->second.detection_time = Instant::min();
+    return pending == pending_.end();
+  };
+  if (!backlog_.TakeSlot(context_.core.now, needs_repair)) return std::nullopt;
+  return pending_.emplace(summary.metadata().response_id(), PendingRepair{Instant::min()})
+      .first->first;
 }
 
 void RecordRepair::StartRepair(const std::string& response_id) {
@@ -85,6 +114,7 @@ bool RecordRepair::PollRepair(const std::string& response_id, const RunningRepai
 }
 
 bool RecordRepair::IsRepairedUpTo(Instant time) {
+  for (auto& [node, end_time] : deferral_end_times_) end_time = Instant::min();
   UpdatePendingRepairs();
   for (const std::string& response_id : std::set(awaiting_writer_)) {
     PendingRepair& pending = pending_.at(response_id);
@@ -92,21 +122,22 @@ bool RecordRepair::IsRepairedUpTo(Instant time) {
     pending.is_awaited = true;
     Schedule(response_id, Duration(0), time);
   }
-  return !scan_cursor_ && std::ranges::none_of(pending_, [&](const auto& entry) {
-    return entry.second.detection_time <= time;
-  });
+  return !scan_cursor_ && backlog_.CountRecords() == 0 &&
+         std::ranges::none_of(
+             pending_, [&](const auto& entry) { return entry.second.detection_time <= time; });
 }
 
 int RecordRepair::CountRepairsUpTo(Instant time) const {
-  return static_cast<int>(std::ranges::count_if(
-      pending_, [&](const auto& entry) { return entry.second.detection_time <= time; }));
+  return backlog_.CountRecords() +
+         static_cast<int>(std::ranges::count_if(
+             pending_, [&](const auto& entry) { return entry.second.detection_time <= time; }));
 }
 
 int RecordRepair::CountUnderReplicatedRecords() const {
   const auto written_count = std::ranges::count_if(awaiting_writer_, [&](const std::string& id) {
     return context_.core.now < pending_.at(id).due_time;
   });
-  return static_cast<int>(std::ssize(pending_) - written_count);
+  return backlog_.CountRecords() + static_cast<int>(std::ssize(pending_) - written_count);
 }
 
 bool RecordRepair::HasPendingRepairs(const NodeId& node, uint64_t disk_id) const {
@@ -123,61 +154,128 @@ void RecordRepair::UpdatePendingRepairs() {
     if (!context_.directory.IsLongTermReplica(node)) continue;
     live_disk_ids[node] = context_.directory.GetStatus(node).state().disk_id();
   }
-  if (live_disk_ids != live_disk_ids_) {
+  std::set<NodeId> awaited_nodes = UpdateAbsences();
+  const bool has_deferral_ended = backlog_.HasDeferredRecords() && awaited_nodes != awaited_nodes_;
+  awaited_nodes_ = std::move(awaited_nodes);
+  if (live_disk_ids != live_disk_ids_ || has_deferral_ended) {
     live_disk_ids_ = std::move(live_disk_ids);
-    target_replica_count_ =
-        std::max(kCommitMachineCount, context_.directory.GetTargetReplicaCount());
-    scan_cursor_ = "";
+    StartScan();
   }
   if (scan_cursor_) ContinueScan();
   for (const std::string& response_id : replica_.TakeChangedRecords()) {
-    EvaluateRecord(response_id, /*was_written=*/true);
+    EvaluateChangedRecord(response_id);
   }
 }
 
-void RecordRepair::ContinueScan() {
-  for (int count = 0; count < kScanStepRecordCount && scan_cursor_; ++count) {
-    const auto record = replica_.GetRecords().FindNext(*scan_cursor_);
-    if (!record) return scan_cursor_.reset();
-    scan_cursor_ = record->metadata().response_id();
-    EvaluateRecord(*scan_cursor_, /*was_written=*/false);
+std::set<NodeId> RecordRepair::UpdateAbsences() {
+  const std::set<NodeId>& members = context_.storage_set.GetMembers();
+  const auto is_absent = [&](const NodeId& node) {
+    return members.contains(node) && !context_.directory.IsWritable(node);
+  };
+  std::erase_if(deferral_end_times_, [&](const auto& entry) { return !is_absent(entry.first); });
+  std::set<NodeId> awaited_nodes;
+  const Instant now = context_.core.now;
+  for (const NodeId& node : members) {
+    if (is_absent(node) &&
+        now < deferral_end_times_.try_emplace(node, now + kDeferralPeriod).first->second) {
+      awaited_nodes.insert(node);
+    }
   }
+  return awaited_nodes;
+}
+
+void RecordRepair::StartScan() {
+  target_replica_count_ = std::max(kCommitMachineCount, context_.directory.GetTargetReplicaCount());
+  scan_cursor_ = 0;
+  scan_repair_count_ = 0;
+  backlog_ = RepairBacklog(context_.core.now);
+}
+
+void RecordRepair::ContinueScan() {
+  const PackedSummaries& summaries = replica_.GetSummaries();
+  wire::RecordSummary summary;
+  SummarySlot slot = summaries.FindUsedSlot(scan_cursor_.value());
+  for (int count = 0; count < kScanStepRecordCount && slot < summaries.GetSlotCount();
+       ++count, slot = summaries.FindUsedSlot(slot + 1)) {
+    summaries.UnpackTo(slot, summary);
+    if (IsUnderReplicated(summary) && ++scan_repair_count_ > kMaxScheduledCountPerScan) {
+      backlog_.AddSlot(SelectPriority(summary), slot, context_.core.now);
+    } else if (!summary.is_released()) {
+      EvaluateSummary(summary, /*was_written=*/false);
+    }
+  }
+  scan_cursor_ = slot < summaries.GetSlotCount() ? std::optional(slot) : std::nullopt;
+}
+
+bool RecordRepair::IsUnderReplicated(const wire::RecordSummary& summary) const {
+  return !summary.is_released() && CountLiveReplicas(summary) < target_replica_count_;
+}
+
+RepairBacklog::Priority RecordRepair::SelectPriority(const wire::RecordSummary& summary) const {
+  using enum RepairBacklog::Priority;
+  const int live_count = CountLiveReplicas(summary);
+  std::vector<std::string_view> holders;
+  for (const wire::ReplicaLocation& location : summary.locations()) {
+    if (live_count >= kCommitMachineCount && awaited_nodes_.contains(location.node()))
+      return kDeferred;
+    // Stores that have moved keep their copies under new disk IDs.
+    if (live_count == 0 ? live_disk_ids_.contains(location.node()) : IsLive(location))
+      holders.push_back(location.node());
+  }
+  const std::string& id = summary.metadata().response_id();
+  if (!holders.empty() &&
+      holders[XXH3_64bits(id.data(), id.size()) % holders.size()] != context_.view.self) {
+    return kDelegated;
+  }
+  return live_count < kCommitMachineCount ? kLastCopy : kAssigned;
+}
+
+bool RecordRepair::IsLive(const wire::ReplicaLocation& location) const {
+  const auto live = live_disk_ids_.find(location.node());
+  return live != live_disk_ids_.end() && live->second == location.disk_id();
 }
 
 int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
   std::set<std::string_view> machines;
   for (const wire::ReplicaLocation& location : summary.locations()) {
-    const auto live = live_disk_ids_.find(location.node());
-    if (live != live_disk_ids_.end() && live->second == location.disk_id()) {
-      machines.insert(context_.view.nodes.at(location.node()).machine_id);
-    }
+    if (IsLive(location)) machines.insert(context_.view.nodes.at(location.node()).machine_id);
   }
   return static_cast<int>(machines.size());
 }
 
-void RecordRepair::EvaluateRecord(const std::string& response_id, bool was_written) {
-  const auto record = replica_.GetRecords().Find(response_id);
-  const wire::RecordSummary summary = record.value_or(wire::RecordSummary());
+void RecordRepair::EvaluateChangedRecord(const std::string& response_id) {
+  if (const auto summary = replica_.GetRecords().Find(response_id))
+    return EvaluateSummary(*summary, /*was_written=*/true);
+  surplus_ids_.erase(response_id);
+  Unschedule(response_id);
+}
+
+void RecordRepair::Unschedule(const std::string& response_id) {
+  const auto pending = pending_.find(response_id);
+  if (pending == pending_.end()) return;
+  queue_.erase({pending->second.due_time, response_id});
+  pending_.erase(pending);
+  awaiting_writer_.erase(response_id);
+}
+
+void RecordRepair::EvaluateSummary(const wire::RecordSummary& summary, bool was_written) {
+  const std::string& response_id = summary.metadata().response_id();
   const auto pending = pending_.find(response_id);
   // What a scan finds can be of any age.
   const Instant detection_time = was_written ? context_.core.now : Instant::min();
-  const int live_count = !record ? kReplicaCount : CountLiveReplicas(summary);
-  if (record && live_count >= kReplicaCount &&
-      (summary.locations_size() > kReplicaCount ||
-       !IsListed(summary.locations(), context_.view.self))) {
+  const int live_count = CountLiveReplicas(summary);
+  if (live_count >= kReplicaCount && (summary.locations_size() > kReplicaCount ||
+                                      !IsListed(summary.locations(), context_.view.self))) {
     surplus_ids_.insert(response_id);
   } else {
     surplus_ids_.erase(response_id);
   }
-  if (record && live_count >= kReplicaCount && live_disk_ids_.contains(context_.view.self) &&
+  if (live_count >= kReplicaCount && live_disk_ids_.contains(context_.view.self) &&
       IsOldestCopy(summary, summary.locations())) {
     // The repair retains this copy and releases a newer one.
     Schedule(response_id, Duration(0), detection_time);
   } else if (live_count >= target_replica_count_) {
-    if (pending == pending_.end()) return;
-    queue_.erase({pending->second.due_time, response_id});
-    pending_.erase(pending);
-    awaiting_writer_.erase(response_id);
+    Unschedule(response_id);
   } else if (summary.locations().empty()) {
     if (pending != pending_.end() && (!was_written || pending->second.is_awaited)) return;
     Schedule(response_id, kWriterIdleTimeout, detection_time);

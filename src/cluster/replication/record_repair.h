@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/replication/record_session.h"
+#include "cluster/replication/repair_backlog.h"
 #include "cluster/replication/replica.h"
 
 namespace seqsplit {
@@ -16,6 +17,7 @@ namespace seqsplit {
 // Each copy lists the stores that have the whole record, so its holder decides locally whether it
 // is under-replicated, and a healthy cluster sends no repair traffic. Every holder of such a record
 // schedules its repair at a random time, and the first one's LocationUpdate stops the others.
+// A scan schedules only its first few hundred that way, and leaves the others to a RepairBacklog.
 //
 // A repair also releases the surplus copies that it finds. A record whose locations show a surplus
 // gets one while no other repair runs.
@@ -50,22 +52,35 @@ class RecordRepair {
     int held_token_count = 0;  // By this node at `start_time`.
   };
 
+  // Returns a scheduled repair that is due, or else one of the backlog.
+  std::optional<std::string> TakeDueRepair();
   void StartRepair(const std::string& response_id);
   void StartSurplusRepair();
   // Returns true when the repair has ended.
   bool PollRepair(const std::string& response_id, const RunningRepair& repair);
+  std::set<NodeId> UpdateAbsences();
+  void StartScan();
   void ContinueScan();
+  bool IsUnderReplicated(const wire::RecordSummary& summary) const;
+  RepairBacklog::Priority SelectPriority(const wire::RecordSummary& summary) const;
+  bool IsLive(const wire::ReplicaLocation& location) const;
   // Returns the number of machines among the record's locations that are long-term replicas.
   int CountLiveReplicas(const wire::RecordSummary& summary) const;
-  void EvaluateRecord(const std::string& response_id, bool was_written);
+  void EvaluateChangedRecord(const std::string& response_id);
+  void EvaluateSummary(const wire::RecordSummary& summary, bool was_written);
+  void Unschedule(const std::string& response_id);
   void Schedule(const std::string& response_id, Duration delay, Instant detection_time);
 
   ReplicationContext& context_;
   Replica& replica_;
   std::map<NodeId, uint64_t> live_disk_ids_;  // Of the long-term replicas.
   int target_replica_count_ = kCommitMachineCount;
-  // Every record is evaluated again when `live_disk_ids_` changes. This is the next one.
-  std::optional<std::string> scan_cursor_ = "";
+  std::map<NodeId, Instant> deferral_end_times_;  // Of the members that are not writable.
+  std::set<NodeId> awaited_nodes_;                // Those of them before that time.
+  // Every record is evaluated again when those or `live_disk_ids_` change. This is the next one.
+  std::optional<SummarySlot> scan_cursor_ = 0;
+  int scan_repair_count_ = 0;  // The under-replicated records that the scan has found.
+  RepairBacklog backlog_;
   std::map<std::string, PendingRepair> pending_;
   std::set<std::string> awaiting_writer_;  // Those of `pending_` that are probably still open.
   std::set<std::pair<Instant, std::string>> queue_;  // By due time.

@@ -93,6 +93,99 @@ TEST(RecordRepairTest, LastCopyIsRestoredWithoutGracePeriod) {
   EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(5));
 }
 
+// Stops all nodes, and adds closed records to the stores of `holders`.
+void FillStores(TestCluster& cluster, int record_count, const std::vector<int>& holders) {
+  cluster.RestartOnly({});
+  wire::LocationUpdate update;
+  update.set_token_count(1);
+  for (const int holder : holders) {
+    wire::ReplicaLocation& location = *update.add_locations();
+    location.set_node(TestCluster::GetName(holder));
+    location.set_disk_id(cluster.GetNode(holder).store->LoadSnapshot().state.disk_id());
+  }
+  for (int index = 0; index < record_count; ++index) {
+    wire::ResponseHeader header;
+    header.set_created_unix_ms(cluster.unix_ms++);
+    header.set_response_id(ComputeResponseId(header));
+    wire::WriteRequest request;
+    request.set_response_id(header.response_id());
+    wire::RecordCopy& copy = *request.mutable_copy();
+    copy.set_header(header.SerializeAsString());
+    copy.mutable_metadata()->set_response_id(header.response_id());
+    copy.mutable_metadata()->set_retention_ms(0);
+    *copy.add_tokens() = MakeTestToken(0, /*is_last=*/true);
+    update.set_response_id(header.response_id());
+    for (const int holder : holders) {
+      cluster.ExecuteOperation(holder, WriteStoredRecord{request});
+      cluster.ExecuteOperation(holder, SaveLocations{update});
+    }
+  }
+}
+
+// Nodes 0 to 2 of five hold more records than a scan schedules.
+class MassRepairTest : public testing::Test {
+ protected:
+  static constexpr int kRecordCount = 1500;
+
+  MassRepairTest() {
+    FillStores(cluster_, kRecordCount, {0, 1, 2});
+    cluster_.RestartOnly({0, 1, 2, 3, 4});
+    cluster_.RunFor(2s);
+  }
+
+  int SumStatusCounts(const std::vector<int>& indexes, const char* name = "record_count") {
+    int sum = 0;
+    for (const int index : indexes)
+      sum += cluster_.GetReplication(index).DescribeStatus()[name].get<int>();
+    return sum;
+  }
+
+  TestCluster cluster_{5};
+};
+
+TEST_F(MassRepairTest, WaitsFiveMinutesForAnAbsentHolder) {
+  cluster_.Crash(2);
+  cluster_.RunFor(290s);
+  EXPECT_EQ(SumStatusCounts({3, 4}), 256);
+  EXPECT_EQ(SumStatusCounts({0}, "under_replicated_record_count"), kRecordCount - 256);
+  cluster_.RunFor(15s);
+  EXPECT_EQ(SumStatusCounts({3, 4}), kRecordCount);
+  EXPECT_EQ(SumStatusCounts({0, 1, 3, 4}, "under_replicated_record_count"), 0);
+  cluster_.Start(2);
+  cluster_.RunFor(20s);
+  EXPECT_EQ(SumStatusCounts({0, 1, 2, 3, 4}), 3 * kRecordCount);
+}
+
+TEST_F(MassRepairTest, LastCopiesAreRepairedAtOnce) {
+  cluster_.Crash(2);
+  cluster_.RunFor(10s);
+  cluster_.Crash(1);
+  cluster_.RunFor(1s);
+  // The first 256 have a second copy already.
+  EXPECT_EQ(SumStatusCounts({3, 4}), 2 * kRecordCount - 256);
+}
+
+TEST_F(MassRepairTest, RemovalOfTheAbsentHolderEndsTheWait) {
+  cluster_.Crash(2);
+  cluster_.RunFor(10s);
+  ASSERT_FALSE(GetErrorCode(cluster_.Call(0, WriteRegistryCall{"removed/2", "1"})));
+  cluster_.RunFor(5s);
+  EXPECT_EQ(SumStatusCounts({3, 4}), kRecordCount);
+}
+
+TEST_F(MassRepairTest, StoreIsRestoredOnlyAfterTheBacklogOfAHolderThatSendsNothing) {
+  cluster_.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
+    return sender == 1 && message.has_lookup_request();
+  };
+  cluster_.RestartWithEmptyDisk(2);
+  const auto is_restored = [&] {
+    return cluster_.GetNode(2).store->LoadSnapshot().state.is_restored();
+  };
+  for (int step = 0; step < 100 && !is_restored(); ++step) cluster_.RunFor(100ms);
+  EXPECT_TRUE(is_restored());
+  EXPECT_EQ(SumStatusCounts({2, 3, 4}), kRecordCount);
+}
+
 TEST(RecordRepairTest, IdleTrafficOf32NodesIsSmallAndIndependentOfRecords) {
   TestCluster cluster(32);
   for (int index = 0; index < 200; ++index) cluster.CreateClosedRecord(index % 32, 2);

@@ -19,7 +19,7 @@ The sampling of clocks and the page's second pass by ID are gone. Schema 5 has t
 Two histories exchange no message that could order them, so between them a marker ends at its wall-clock time. Limiting only the predecessor's marker was not enough:
 the backup also has the entries of generations that are still open.
 
-**Cost.** 24 bytes in a record; one catalog entry and up to two markers for each generation. A generation's first token waits for one majority write, which starts with the prefill. So it also waits while a majority's disks hang, until they count as failed after 5 s.
+**Cost.** 24 bytes in a record; one catalog entry and up to two markers for each generation. A generation's first token waits for one majority write, which starts with the prefill. So it also waits while a majority's disks hang. Waiting until they counted as failed gave 503 for 5 s, so after 1.2 s the entry in a majority's memory is enough, as it is on failed disks.
 On three nodes of one busy host with `random:tiny`, the first request after a deletion took 0.7 to 1.6 ms longer than the second (medians of 30, three runs).
 
 That wait was first longer in two cases. The write did not count a store that was catching up, although it reads nothing from it, so one emptied and one hung disk of three delayed the token.

@@ -63,7 +63,7 @@ void QuorumResponder::AnswerRequest(const ReplyAddress& address,
     // Only the prepare phase reads the accepted decision, which can have a megabyte.
     if (request.has_decision()) acceptor.clear_decision();
   }
-  context_.store.FlushWrites([this, address, message = std::move(message)](bool is_stored) mutable {
+  auto send_reply = [this, address, message = std::move(message)](bool is_stored) mutable {
     wire::QuorumReply& reply = *message.mutable_quorum_reply();
     *reply.mutable_status() = context_.store.GetStatus();
     reply.set_digest(context_.catalog.GetDigest());
@@ -72,7 +72,9 @@ void QuorumResponder::AnswerRequest(const ReplyAddress& address,
     for (const NodeId& node : context_.storage_set.GetMembers())
       (*reply.mutable_process_ids())[node] = context_.directory.GetStatus(node).process_id();
     context_.messenger.Reply(address, std::move(message));
-  });
+  };
+  if (request.skips_sync()) return send_reply(/*is_stored=*/false);
+  context_.store.FlushWrites(std::move(send_reply));
 }
 
 }  // namespace seqsplit

@@ -403,6 +403,14 @@ TEST(ConversationDeletionTest, GenerationStartsWhileAMajorityOfDisksIsFull) {
   EXPECT_EQ(cluster.GetCommittedCount(0), 2);
 }
 
+TEST(ConversationDeletionTest, GenerationStartsBeforeAMajorityOfHungDisksCountsAsFailed) {
+  TestCluster cluster(5);
+  for (const int index : {2, 3, 4}) cluster.GetNode(index).is_disk_stalled = true;
+  cluster.CreateRecord(0, 2);
+  cluster.RunFor(1500ms);
+  EXPECT_EQ(cluster.GetCommittedCount(0), 2);
+}
+
 TEST(ConversationDeletionTest, HoldersRestoreALostGenerationEntry) {
   TestCluster cluster(3);
   const std::string id = cluster.CreateClosedRecord(0, 2);

@@ -12,6 +12,9 @@ namespace {
 
 constexpr int64_t kMaxGenerationDurationMs = std::chrono::days(7) / std::chrono::milliseconds(1);
 
+// Shorter than the time after which a hung store counts as failed, and than a request waits.
+constexpr Duration kStorageTimeout = std::chrono::milliseconds(1200);
+
 // These bits of a generation ID have the first_readable_rotation of the generation's records.
 constexpr int kRotationShift = 48;
 constexpr uint64_t kRotationMask = ~uint64_t{0} << kRotationShift;
@@ -73,8 +76,10 @@ wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
   return marker;
 }
 
-// A response needs only two disks. A failed store keeps the entry in memory until it recovers.
-QuorumRound::Goal SelectRoundGoal(const ReplicationContext& context) {
+// A response needs only two disks. A failed or hung store keeps the entry in memory until it
+// recovers.
+QuorumRound::Goal SelectRoundGoal(const ReplicationContext& context, Instant wait_start_time) {
+  if (context.core.now >= wait_start_time + kStorageTimeout) return QuorumRound::Goal::kMerged;
   std::set<NodeId> writable_nodes = context.storage_set.GetMembers();
   std::erase_if(writable_nodes,
                 [&](const NodeId& node) { return !context.directory.IsWritable(node); });
@@ -156,6 +161,7 @@ uint64_t RecordGenerations::SelectGeneration(const wire::ResponseHeader& header)
   if (AcceptsRecord(id, header)) return id;
   id = (MakeGenerationId(context_.random()) & ~kRotationMask) |
        EncodeRotation(listed.first_readable_rotation);
+  if (unconfirmed_entries_.empty()) wait_start_time_ = context_.core.now;
   unconfirmed_entries_[id] = BuildGenerationEntry(context_, header.principal(), id);
   context_.catalog.MergeEntry(unconfirmed_entries_[id]);
   Poll();
@@ -182,9 +188,12 @@ bool RecordGenerations::AcceptsRecord(uint64_t generation_id,
 void RecordGenerations::Poll() {
   if (round_) {
     const QuorumRound::State state = round_->Poll();
-    if (state == QuorumRound::State::kPending && round_goal_ == SelectRoundGoal(context_)) return;
+    if (state == QuorumRound::State::kPending &&
+        round_goal_ == SelectRoundGoal(context_, wait_start_time_))
+      return;
     if (state == QuorumRound::State::kSucceeded) {
       for (const uint64_t id : round_ids_) unconfirmed_entries_.erase(id);
+      wait_start_time_ = context_.core.now;
     }
     round_.reset();
     round_ids_.clear();
@@ -195,7 +204,8 @@ void RecordGenerations::Poll() {
     round_ids_.insert(id);
     *request.add_catalog_entries() = entry;
   }
-  round_goal_ = SelectRoundGoal(context_);
+  round_goal_ = SelectRoundGoal(context_, wait_start_time_);
+  request.mutable_quorum_request()->set_skips_sync(round_goal_ == QuorumRound::Goal::kMerged);
   round_.emplace(context_, sync_, round_goal_, std::move(request));
 }
 

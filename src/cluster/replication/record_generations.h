@@ -53,6 +53,7 @@ class RecordGenerations {
   // The current generations, by principal and first_readable_rotation.
   std::map<std::pair<std::string, int>, uint64_t> open_ids_;
   std::map<uint64_t, wire::CatalogEntry> unconfirmed_entries_;  // By generation ID.
+  Instant wait_start_time_;  // Since then, entries are unconfirmed and no round has succeeded.
   std::optional<QuorumRound> round_;
   QuorumRound::Goal round_goal_ = QuorumRound::Goal::kStored;
   std::set<uint64_t> round_ids_;  // The generations that `round_` confirms.

@@ -41,7 +41,8 @@ void SetRandomFields(google::protobuf::Message& message, std::mt19937_64& random
         reflection.SetBool(&message, field, true);
         break;
       case FieldDescriptor::CPPTYPE_STRING:
-        reflection.SetString(&message, field, std::string(value % 200, static_cast<char>(value % 128)));
+        reflection.SetString(&message, field,
+                             std::string(value % 200, static_cast<char>(value % 128)));
         break;
       default:
         SetRandomFields(*reflection.MutableMessage(&message, field), random);

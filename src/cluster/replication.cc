@@ -178,6 +178,13 @@ void Replication::HandleMessage(const NodeId& sender, const wire::ReplicationMes
     case wire::ReplicationMessage::kWriteRequest:
       parts.replica.HandleWrite(address, message.write_request(), parts.lease.IsHeld());
       break;
+    case wire::ReplicationMessage::kWriteBatch:
+      parts.replica.HandleWriteBatch(address, message.write_batch(), parts.lease.IsHeld());
+      break;
+    case wire::ReplicationMessage::kLocationBatch:
+      for (const wire::LocationUpdate& update : message.location_batch().updates())
+        parts.replica.HandleLocationUpdate(update);
+      break;
     case wire::ReplicationMessage::kLocationUpdate:
       parts.replica.HandleLocationUpdate(message.location_update());
       break;

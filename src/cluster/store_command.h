@@ -60,6 +60,20 @@ struct ReadListedMetadata {
   size_t max_byte_count = 0;
 };
 
+// Sets StoreEvent::serialized_copies for a prefix of `response_ids`. It ends with the copy that
+// reaches `max_byte_count`.
+struct ReadSerializedCopies {
+  std::vector<std::string> response_ids;
+  size_t max_byte_count = 0;
+};
+
+// Empty if the store has no copy, or one of more than `max_byte_count`.
+struct SerializedCopy {
+  wire::RecordSummary summary;
+  std::string header;
+  std::string tokens;  // A serialized TokenBlock.
+};
+
 // Overwrites the record's key, also if its rows cannot be deleted because the disk is full.
 struct EraseStoredRecord {
   std::string response_id;
@@ -101,7 +115,7 @@ struct ProbeStore {};
 using StoreOperation =
     std::variant<WriteStoredRecord, ReadStoredRecord, ReadListedMetadata, EraseStoredRecord,
                  SaveLocations, ReleaseStoredRecord, SaveCatalogEntries, EraseCatalogEntries,
-                 SaveStoreState, ProbeStore, SaveKeyVote>;
+                 SaveStoreState, ProbeStore, SaveKeyVote, ReadSerializedCopies>;
 
 struct StoreCommand {
   uint64_t command_id = 0;
@@ -117,6 +131,7 @@ struct StoreEvent {
   std::optional<wire::RecordCopy> copy;
   wire::CopyExtent extent;
   std::vector<std::optional<std::string>> listed_metadata;  // Nothing for a record without a copy.
+  std::vector<SerializedCopy> serialized_copies;
 };
 
 // What the store holds when the node starts.

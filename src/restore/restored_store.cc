@@ -71,8 +71,10 @@ class StoreBuilder {
       if (!copy) continue;
       WriteStoredRecord write;
       write.request.set_response_id(copy->metadata().response_id());
+      SaveLocations save{BuildFounderLocation(*copy)};
       *write.request.mutable_copy() = *std::move(copy);
       commands.push_back({.operation = std::move(write)});
+      commands.push_back({.operation = std::move(save)});
     }
     SEQSPLIT_RETURN_IF_ERROR(ExecuteCommands(commands));
     SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries, BuildMergedEntries(catalog_, batch));
@@ -108,6 +110,18 @@ class StoreBuilder {
   }
 
  private:
+  // A copy with a location needs no lookup, so it is replicated in a batch.
+  wire::LocationUpdate BuildFounderLocation(const wire::RecordCopy& copy) const {
+    wire::LocationUpdate update;
+    update.set_response_id(copy.metadata().response_id());
+    update.set_token_count(copy.tokens_size());
+    wire::ReplicaLocation& location = *update.add_locations();
+    location.set_node(state_.voter().configuration().nodes(0).node_id());
+    location.set_disk_id(state_.disk_id());
+    location.set_copy_delay_s(copy.metadata().copy_delay_s());
+    return update;
+  }
+
   Status ExecuteCommands(const std::vector<StoreCommand>& commands) {
     const std::vector<StoreEvent> events = store_.ExecuteBatch(commands);
     for (size_t index = 0; index < events.size(); ++index) {

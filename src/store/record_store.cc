@@ -27,7 +27,8 @@ bool HasOperation(const StoreCommand& command) {
 }
 
 bool IsRead(const StoreCommand& command) {
-  return HasOperation<ReadStoredRecord>(command) || HasOperation<ReadListedMetadata>(command);
+  return HasOperation<ReadStoredRecord>(command) || HasOperation<ReadListedMetadata>(command) ||
+         HasOperation<ReadSerializedCopies>(command);
 }
 
 bool ErasesRecord(const StoreCommand& command) {

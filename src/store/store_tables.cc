@@ -116,6 +116,7 @@ Status StoreTables::Apply(const StoreOperation& operation, StoreEvent& event) {
           [&](const WriteStoredRecord& write) { return WriteRecord(write.request, event); },
           [&](const ReadStoredRecord& read) { return ReadRecord(read, event); },
           [&](const ReadListedMetadata& read) { return ReadListedValues(read, event); },
+          [&](const ReadSerializedCopies& read) { return ReadCopies(read, event); },
           [&](const EraseStoredRecord& erase) { return EraseRecord(erase.response_id); },
           [&](const SaveLocations& save) { return UpdateLocations(save.update); },
           [&](const ReleaseStoredRecord& release) { return ReleaseRecord(release.update, event); },
@@ -257,14 +258,17 @@ Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
 
 Status StoreTables::WriteRecord(const wire::WriteRequest& request, StoreEvent& event) {
   const std::string& response_id = request.response_id();
-  const auto& tokens = request.copy().tokens();
+  google::protobuf::Arena arena;
+  auto& block = *google::protobuf::Arena::CreateMessage<wire::TokenBlock>(&arena);
+  event.outcome = wire::WriteReply::REJECTED;
+  if (!block.ParseFromString(request.serialized_tokens())) return {};
+  const auto& tokens = block.tokens().empty() ? request.copy().tokens() : block.tokens();
   const int first_index = request.first_index();
   SEQSPLIT_ASSIGN_OR_RETURN(std::optional<StoredRecord> found, FindRecord(response_id));
   StoredRecord record = std::move(found).value_or(StoredRecord());
   wire::RecordSummary& summary = record.summary;
   const bool is_new = !record.key;
   const int stored_count = is_new ? 0 : summary.token_count();
-  event.outcome = wire::WriteReply::REJECTED;
   if (first_index < 0 || first_index > stored_count) return {};
   if (record.summary_key && request.copy().header().empty()) {
     // The renewal of a temporary record also applies to the vote on its key.
@@ -365,6 +369,23 @@ Status StoreTables::ReadListedValues(const ReadListedMetadata& read, StoreEvent&
     SEQSPLIT_ASSIGN_OR_RETURN(value,
                               ReadDecryptedValue(listed_metadata_, response_id, *record->key));
     byte_count += value->size();
+    if (byte_count >= read.max_byte_count) break;
+  }
+  return {};
+}
+
+Status StoreTables::ReadCopies(const ReadSerializedCopies& read, StoreEvent& event) {
+  size_t byte_count = 0;
+  for (const std::string& response_id : read.response_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::optional<StoredRecord> record, FindRecord(response_id));
+    SerializedCopy& copy = event.serialized_copies.emplace_back();
+    if (!record || !record->key) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(copy.header, ReadDecryptedValue(headers_, response_id, *record->key));
+    SEQSPLIT_ASSIGN_OR_RETURN(copy.tokens, tokens_.ReadSerialized(record->summary, *record->key));
+    copy.summary = std::move(record->summary);
+    const size_t copy_byte_count = copy.header.size() + copy.tokens.size();
+    if (copy_byte_count > read.max_byte_count) copy = {};
+    byte_count += copy_byte_count;
     if (byte_count >= read.max_byte_count) break;
   }
   return {};

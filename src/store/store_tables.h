@@ -61,6 +61,7 @@ class StoreTables {
   Status WriteRecord(const wire::WriteRequest& request, StoreEvent& event);
   Status ReadRecord(const ReadStoredRecord& read, StoreEvent& event);
   Status ReadListedValues(const ReadListedMetadata& read, StoreEvent& event);
+  Status ReadCopies(const ReadSerializedCopies& read, StoreEvent& event);
   Status EraseRecord(const std::string& response_id);
   Status UpdateLocations(const wire::LocationUpdate& update);
   Status ReleaseRecord(const wire::LocationUpdate& update, StoreEvent& event);

@@ -32,6 +32,27 @@ Result<TokenTable::Tokens> TokenTable::Read(const wire::RecordSummary& summary,
   return tokens;
 }
 
+Result<std::string> TokenTable::ReadSerialized(const wire::RecordSummary& summary,
+                                               const RecordKey& key) {
+  const int row_size = summary.row_token_count();
+  if (row_size == 0) {
+    wire::TokenBlock block;
+    SEQSPLIT_ASSIGN_OR_RETURN(*block.mutable_tokens(),
+                              Read(summary, key, 0, summary.token_count()));
+    return block.SerializeAsString();
+  }
+  // The concatenation of serialized messages has all their repeated fields.
+  std::string bytes;
+  const auto append_row = [&](std::string_view ciphertext) {
+    bytes += key.Decrypt(ciphertext);
+    return Status();
+  };
+  const int row_count = (summary.token_count() + row_size - 1) / row_size;
+  SEQSPLIT_RETURN_IF_ERROR(
+      rows_.VisitRange(summary.metadata().response_id(), 0, row_count, append_row));
+  return bytes;
+}
+
 Status TokenTable::Append(const wire::RecordSummary& summary, const RecordKey& key,
                           const Tokens& tokens, int first_offset) {
   if (first_offset >= tokens.size()) return {};

@@ -26,6 +26,9 @@ class TokenTable {
   // Returns the tokens [begin, end), which must be stored.
   Result<Tokens> Read(const wire::RecordSummary& summary, const RecordKey& key, int begin, int end);
 
+  // Returns all tokens as one serialized TokenBlock.
+  Result<std::string> ReadSerialized(const wire::RecordSummary& summary, const RecordKey& key);
+
   // Appends tokens[first_offset], and those after it, to the stored ones.
   Status Append(const wire::RecordSummary& summary, const RecordKey& key, const Tokens& tokens,
                 int first_offset);

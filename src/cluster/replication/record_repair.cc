@@ -18,6 +18,11 @@ constexpr size_t kMaxPendingCount = 8192;  // Above it, as while repairs fail, t
 constexpr size_t kMinRepairWindow = 4;
 constexpr size_t kMaxRepairWindow = 64;
 constexpr Duration kTargetRepairDuration = milliseconds(100);
+// The size of a batch adapts likewise. Several overlap their reads, transfers and writes.
+constexpr size_t kMinBatchSize = 4;
+constexpr size_t kMaxBatchSize = 128;
+constexpr size_t kMaxBatchCount = 3;
+constexpr Duration kTargetBatchDuration = milliseconds(200);
 // A record without locations has a writer, unless no token has arrived for this long.
 constexpr Duration kWriterIdleTimeout = milliseconds(2000);
 // A record that still has two replicas waits this long for a node that may be restarting.
@@ -32,7 +37,11 @@ constexpr Duration kSurplusRepairInterval = milliseconds(100);
 }  // namespace
 
 RecordRepair::RecordRepair(ReplicationContext& context, Replica& replica)
-    : context_(context), replica_(replica), backlog_(context.core.now), window_(kMinRepairWindow) {}
+    : context_(context),
+      replica_(replica),
+      backlog_(context.core.now),
+      window_(kMinRepairWindow),
+      batch_size_(kMinBatchSize) {}
 
 void RecordRepair::Poll() {
   // Each running repair awaits a reply, so this bounds the work for each input and stalls none.
@@ -40,13 +49,61 @@ void RecordRepair::Poll() {
   unpolled_input_count_ = 0;
   const Instant now = context_.core.now;
   std::erase_if(running_, [&](const auto& entry) { return PollRepair(entry.first, entry.second); });
-  while (running_.size() < window_) {
+  batches_.remove_if([&](RepairBatch& batch) { return PollBatch(batch); });
+  StartDueRepairs();
+  if (batches_.empty()) batch_size_ = kMinBatchSize;
+  if (!running_.empty()) return;
+  window_ = kMinRepairWindow;
+  if (batches_.empty() && !surplus_ids_.empty() && now >= next_surplus_time_) StartSurplusRepair();
+}
+
+void RecordRepair::StartDueRepairs() {
+  // Another holder can have started the repair since the last tick.
+  if (!queue_.empty() && queue_.begin()->first <= context_.core.now) EvaluateChangedRecords();
+  std::vector<std::string> batch_ids;
+  while (running_.size() < window_ && batches_.size() < kMaxBatchCount) {
     const std::optional<std::string> response_id = TakeDueRepair();
     if (!response_id) break;
-    StartRepair(*response_id);
+    const std::optional<wire::RecordSummary> summary = replica_.GetRecords().Find(*response_id);
+    if (!summary || IsRunning(*response_id)) continue;
+    if (pending_.at(*response_id).needs_lookup || !IsUnderReplicated(*summary) ||
+        !RepairBatch::AcceptsRecord(context_, *summary)) {
+      StartRepair(*response_id);
+      continue;
+    }
+    batch_ids.push_back(*response_id);
+    if (batch_ids.size() == batch_size_)
+      batches_.emplace_back(context_, std::exchange(batch_ids, {}));
   }
-  if (running_.empty()) window_ = kMinRepairWindow;
-  if (running_.empty() && !surplus_ids_.empty() && now >= next_surplus_time_) StartSurplusRepair();
+  if (!batch_ids.empty()) batches_.emplace_back(context_, batch_ids);
+}
+
+bool RecordRepair::IsRunning(const std::string& response_id) const {
+  return running_.contains(response_id) || std::ranges::any_of(batches_, [&](const auto& batch) {
+           return batch.GetOutcomes().contains(response_id);
+         });
+}
+
+bool RecordRepair::PollBatch(RepairBatch& batch) {
+  using enum RepairBatch::Outcome;
+  if (!batch.Poll()) return false;
+  EvaluateChangedRecords();  // The batch's own writes must not postpone a retry.
+  const Instant now = context_.core.now;
+  const bool is_fast = now - batch.GetStartTime() < kTargetBatchDuration;
+  size_t batch_size = is_fast ? batch_size_ + kMinBatchSize : batch_size_ * 3 / 4;
+  for (const auto& [response_id, outcome] : batch.GetOutcomes()) {
+    if (outcome == kUnread && batch_size > 0) --batch_size;
+    const auto pending = pending_.find(response_id);
+    if (pending == pending_.end()) continue;
+    pending->second.needs_lookup = outcome != kUnread;
+    if (outcome == kRepaired) {
+      pending->second.detection_time = batch.GetStartTime();
+      pending->second.is_awaited = false;
+    }
+    Schedule(response_id, outcome == kRepaired ? kRetryDelay : Duration(0), now);
+  }
+  batch_size_ = std::clamp(batch_size, kMinBatchSize, kMaxBatchSize);
+  return true;
 }
 
 std::optional<std::string> RecordRepair::TakeDueRepair() {
@@ -73,7 +130,7 @@ std::optional<std::string> RecordRepair::TakeDueRepair() {
 
 void RecordRepair::StartRepair(const std::string& response_id) {
   const auto record = replica_.GetRecords().Find(response_id);
-  if (running_.contains(response_id) || !record) return;
+  if (!record) return;
   running_[response_id] = {
       std::make_unique<RecordSession>(context_, response_id, RecordPurpose::kRepair),
       context_.core.now, record->token_count()};
@@ -162,9 +219,7 @@ void RecordRepair::UpdatePendingRepairs() {
     StartScan();
   }
   if (scan_cursor_) ContinueScan();
-  for (const std::string& response_id : replica_.TakeChangedRecords()) {
-    EvaluateChangedRecord(response_id);
-  }
+  EvaluateChangedRecords();
 }
 
 std::set<NodeId> RecordRepair::UpdateAbsences() {
@@ -243,11 +298,15 @@ int RecordRepair::CountLiveReplicas(const wire::RecordSummary& summary) const {
   return static_cast<int>(machines.size());
 }
 
-void RecordRepair::EvaluateChangedRecord(const std::string& response_id) {
-  if (const auto summary = replica_.GetRecords().Find(response_id))
-    return EvaluateSummary(*summary, /*was_written=*/true);
-  surplus_ids_.erase(response_id);
-  Unschedule(response_id);
+void RecordRepair::EvaluateChangedRecords() {
+  for (const std::string& response_id : replica_.TakeChangedRecords()) {
+    if (const auto summary = replica_.GetRecords().Find(response_id)) {
+      EvaluateSummary(*summary, /*was_written=*/true);
+    } else {
+      surplus_ids_.erase(response_id);
+      Unschedule(response_id);
+    }
+  }
 }
 
 void RecordRepair::Unschedule(const std::string& response_id) {

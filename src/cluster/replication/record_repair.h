@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 
 #include "cluster/replication/record_session.h"
 #include "cluster/replication/repair_backlog.h"
+#include "cluster/replication/repair_batch.h"
 #include "cluster/replication/replica.h"
 
 namespace seqsplit {
@@ -19,6 +21,7 @@ namespace seqsplit {
 // schedules its repair at a random time, and the first one's LocationUpdate stops the others.
 // A scan schedules only its first few hundred that way, and leaves the others to a RepairBacklog.
 //
+// A closed record is repaired in a RepairBatch, and any other, or after a failure, by a session.
 // A repair also releases the surplus copies that it finds. A record whose locations show a surplus
 // gets one while no other repair runs.
 class RecordRepair {
@@ -43,7 +46,8 @@ class RecordRepair {
   struct PendingRepair {
     Instant detection_time;
     Instant due_time;
-    bool is_awaited = false;  // By a store's restoration, so a writer does not postpone it.
+    bool is_awaited = false;    // By a store's restoration, so a writer does not postpone it.
+    bool needs_lookup = false;  // A batch has tried it.
   };
 
   struct RunningRepair {
@@ -54,10 +58,13 @@ class RecordRepair {
 
   // Returns a scheduled repair that is due, or else one of the backlog.
   std::optional<std::string> TakeDueRepair();
+  void StartDueRepairs();
+  bool IsRunning(const std::string& response_id) const;
   void StartRepair(const std::string& response_id);
   void StartSurplusRepair();
   // Returns true when the repair has ended.
   bool PollRepair(const std::string& response_id, const RunningRepair& repair);
+  bool PollBatch(RepairBatch& batch);
   std::set<NodeId> UpdateAbsences();
   void StartScan();
   void ContinueScan();
@@ -66,7 +73,7 @@ class RecordRepair {
   bool IsLive(const wire::ReplicaLocation& location) const;
   // Returns the number of machines among the record's locations that are long-term replicas.
   int CountLiveReplicas(const wire::RecordSummary& summary) const;
-  void EvaluateChangedRecord(const std::string& response_id);
+  void EvaluateChangedRecords();
   void EvaluateSummary(const wire::RecordSummary& summary, bool was_written);
   void Unschedule(const std::string& response_id);
   void Schedule(const std::string& response_id, Duration delay, Instant detection_time);
@@ -86,6 +93,8 @@ class RecordRepair {
   std::set<std::pair<Instant, std::string>> queue_;  // By due time.
   std::map<std::string, RunningRepair> running_;
   size_t window_;  // The limit of `running_`.
+  std::list<RepairBatch> batches_;
+  size_t batch_size_;  // The limit of the next batch's records.
   size_t unpolled_input_count_ = 0;
   std::set<std::string> surplus_ids_;
   std::string surplus_cursor_;  // The latest that was started.

@@ -165,6 +165,56 @@ TEST_F(MassRepairTest, LastCopiesAreRepairedAtOnce) {
   EXPECT_EQ(SumStatusCounts({3, 4}), 2 * kRecordCount - 256);
 }
 
+TEST_F(MassRepairTest, EmptiedDiskIsRefilledInBatchesWithoutLookups) {
+  cluster_.sent_message_counts.clear();
+  cluster_.RestartWithEmptyDisk(2);
+  cluster_.RunFor(6s);
+  EXPECT_EQ(SumStatusCounts({2}), kRecordCount);
+  EXPECT_EQ(cluster_.sent_message_counts[wire::ReplicationMessage::kLookupRequest], 0);
+  EXPECT_LT(cluster_.sent_message_counts[wire::ReplicationMessage::kWriteBatch], kRecordCount / 2);
+}
+
+TEST(RecordRepairTest, BatchCopiesEveryRowOfTokens) {
+  TestCluster cluster(3);
+  std::vector<std::string> ids;
+  // The last exceeds the size of a batch.
+  for (const int token_count : {0, 1, 32, 70, 3}) {
+    if (token_count == 3) cluster.api_metadata = std::string(600'000, 'x');
+    ids.push_back(cluster.CreateClosedRecord(0, token_count));
+  }
+  cluster.RestartWithEmptyDisk(2);
+  cluster.RunFor(2s);
+  for (const std::string& id : ids) {
+    wire::RecordCopy copy = cluster.ReadCopy(2, id).value();
+    copy.mutable_metadata()->clear_copy_delay_s();
+    EXPECT_TRUE(copy.SerializeAsString() == cluster.ReadCopy(0, id).value().SerializeAsString());
+  }
+}
+
+TEST(RecordRepairTest, BatchOfAHolderThatMissedTokensReleasesNoLongerCopy) {
+  TestCluster cluster(5);
+  const std::string id = cluster.CreateClosedRecord(0, 2);
+  const std::vector<int> holders = cluster.ListHolders(id);
+  cluster.Crash(holders[1]);
+  cluster.GetReplication(0).OpenRecord(id);
+  cluster.RunFor(200ms);
+  cluster.AppendTokens(0, id, 2, 4);
+  cluster.GetReplication(0).CloseRecord(id);
+  cluster.RunFor(200ms);
+  cluster.drops_message = [&](int sender, int, const wire::ReplicationMessage& message) {
+    return sender != holders[1] && message.has_write_batch();
+  };
+  cluster.RestartWithEmptyDisk(holders[2]);
+  cluster.Start(holders[1]);
+  for (int tick = 0; tick < 15s / kTickInterval; ++tick) {
+    cluster.RunFor(kTickInterval);
+    ASSERT_GE(cluster.ListHolders(id, 4).size(), 2);
+  }
+  EXPECT_GT(cluster.sent_message_counts[wire::ReplicationMessage::kLocationBatch], 0);
+  EXPECT_THAT(cluster.ListHolders(id, 4), SizeIs(3));
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+}
+
 TEST_F(MassRepairTest, RemovalOfTheAbsentHolderEndsTheWait) {
   cluster_.Crash(2);
   cluster_.RunFor(10s);
@@ -175,7 +225,7 @@ TEST_F(MassRepairTest, RemovalOfTheAbsentHolderEndsTheWait) {
 
 TEST_F(MassRepairTest, StoreIsRestoredOnlyAfterTheBacklogOfAHolderThatSendsNothing) {
   cluster_.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
-    return sender == 1 && message.has_lookup_request();
+    return sender == 1 && (message.has_lookup_request() || message.has_write_batch());
   };
   cluster_.RestartWithEmptyDisk(2);
   const auto is_restored = [&] {

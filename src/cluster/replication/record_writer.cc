@@ -28,6 +28,24 @@ constexpr uint64_t kGenerationStep = 1 << 16;
 
 }  // namespace
 
+uint64_t DrawNextGeneration(ReplicationContext& context, uint64_t generation) {
+  return (generation / kGenerationStep + 1) * kGenerationStep + context.random() % kGenerationStep;
+}
+
+uint32_t ComputeCopyDelay(const ClusterClock& clock, const wire::RecordMetadata& record) {
+  const int64_t age_ms = clock.GetTimeMs() - record.created_cluster_time_ms();
+  return static_cast<uint32_t>(std::max<int64_t>(age_ms, 0) / 1000);
+}
+
+uint64_t HashPlacement(const std::string& response_id, const NodeId& node) {
+  return XXH3_64bits_withSeed(node.data(), node.size(),
+                              XXH3_64bits(response_id.data(), response_id.size()));
+}
+
+bool HasSlowLink(const NodeView& member) {
+  return member.receive_bits_per_second < kSlowLinkBitsPerSecond;
+}
+
 RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, RecordPurpose purpose,
                            std::vector<NodeId> compute_nodes)
     : context_(context),
@@ -39,8 +57,7 @@ RecordWriter::RecordWriter(ReplicationContext& context, FoundRecord record, Reco
       is_renewal_started_(record.copies.empty()),
       compute_nodes_(std::move(compute_nodes)),
       is_new_(record.copies.empty()),
-      new_generation_((record.generation / kGenerationStep + 1) * kGenerationStep +
-                      context.random() % kGenerationStep) {
+      new_generation_(DrawNextGeneration(context, record.generation)) {
   for (const auto& [node, copy] : record.copies) {
     ReplicaState& replica = AddReplica(node);
     replica.disk_id = copy.disk_id;
@@ -170,17 +187,14 @@ void RecordWriter::AddMissingReplicas() {
 }
 
 uint64_t RecordWriter::HashNode(const NodeId& node) const {
-  const std::string& response_id = record_.metadata().response_id();
-  return XXH3_64bits_withSeed(node.data(), node.size(),
-                              XXH3_64bits(response_id.data(), response_id.size()));
+  return HashPlacement(record_.metadata().response_id(), node);
 }
 
 std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_leaving) const {
   const auto compute_rank = [&](const NodeId& node, const NodeView& member) {
     return std::tuple(!context_.directory.IsLongTermReplica(node), retry_times_.contains(node),
                       !holders_.contains(node), member.is_draining, node != context_.view.self,
-                      member.receive_bits_per_second < kSlowLinkBitsPerSecond,
-                      std::ranges::count(compute_nodes_, node) > 0,
+                      HasSlowLink(member), std::ranges::count(compute_nodes_, node) > 0,
                       member.round_trip_time >= kWirelessRoundTripTime, HashNode(node), node);
   };
   std::optional<decltype(compute_rank({}, {}))> best_rank;
@@ -223,9 +237,7 @@ void RecordWriter::SendWrites(const NodeId& node, ReplicaState& replica) {
     if (!replica.sent_count) {
       *request.mutable_copy()->mutable_metadata() = record_.metadata();
       request.mutable_copy()->set_header(record_.header());
-      const int64_t age_ms =
-          context_.clock.GetTimeMs() - record_.metadata().created_cluster_time_ms();
-      replica.copy_delay_s = static_cast<uint32_t>(std::max<int64_t>(age_ms, 0) / 1000);
+      replica.copy_delay_s = ComputeCopyDelay(context_.clock, record_.metadata());
       request.mutable_copy()->mutable_metadata()->set_copy_delay_s(replica.copy_delay_s);
     }
     MergeActivityTime(record_.metadata(), *request.mutable_copy()->mutable_metadata());

@@ -11,6 +11,14 @@
 
 namespace seqsplit {
 
+// Returns a generation that is greater than `generation`.
+uint64_t DrawNextGeneration(ReplicationContext& context, uint64_t generation);
+// Returns the copy_delay_s of a copy that is made now.
+uint32_t ComputeCopyDelay(const ClusterClock& clock, const wire::RecordMetadata& record);
+// Orders the otherwise equal candidates for a copy.
+uint64_t HashPlacement(const std::string& response_id, const NodeId& node);
+bool HasSlowLink(const NodeView& member);
+
 // Copies one record to replicas on distinct machines and tracks how much of it is committed.
 //
 // What a replica has acknowledged counts only while its connection epoch lasts, because a restarted

@@ -144,15 +144,7 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
   wire::WriteReply& reply = *message.mutable_write_reply();
   reply.set_disk_id(context_.store.GetStatus().state().disk_id());
   reply.set_end_index(request.first_index() + request.copy().tokens_size());
-  // This node would erase the copy before it has learned the sender's longer retention period.
-  const bool is_premature =
-      !request.copy().header().empty() && context_.clock.IsExpired(request.copy().metadata());
-  // An emptied or restored store can have lost the cancellation marker. A lease brings it back.
-  const bool may_be_cancelled = context_.catalog.IsCancelled(response_id) ||
-                                (context_.store.GetStatus().needs_catch_up() && !has_lease);
-  if (is_premature || !context_.store.GetStatus().accepts_writes() ||
-      context_.store.IsOverloaded() || context_.catalog.IsDeleted(response_id) ||
-      (may_be_cancelled && !request.is_restoration())) {
+  if (!AcceptsWrite(request, has_lease)) {
     ReplyWithMarkers(address, response_id, std::move(message));
     return;
   }
@@ -164,6 +156,48 @@ void Replica::HandleWrite(const ReplyAddress& address, const wire::WriteRequest&
     }
     ReplyWithMarkers(address, response_id, std::move(message));
   });
+}
+
+bool Replica::AcceptsWrite(const wire::WriteRequest& request, bool has_lease) const {
+  const std::string& response_id = request.response_id();
+  // This node would erase the copy before it has learned the sender's longer retention period.
+  const bool is_premature =
+      !request.copy().header().empty() && context_.clock.IsExpired(request.copy().metadata());
+  // An emptied or restored store can have lost the cancellation marker. A lease brings it back.
+  const bool may_be_cancelled = context_.catalog.IsCancelled(response_id) ||
+                                (context_.store.GetStatus().needs_catch_up() && !has_lease);
+  return !is_premature && context_.store.GetStatus().accepts_writes() &&
+         !context_.store.IsOverloaded() && !context_.catalog.IsDeleted(response_id) &&
+         (!may_be_cancelled || request.is_restoration());
+}
+
+void Replica::HandleWriteBatch(const ReplyAddress& address, const wire::WriteBatch& batch,
+                               bool has_lease) {
+  struct PendingReply {
+    wire::ReplicationMessage message;
+    int remaining_count = 1;  // The store's commands, and this call.
+  };
+  const auto pending = std::make_shared<PendingReply>();
+  const auto complete_step = [this, address, pending] {
+    if (--pending->remaining_count == 0)
+      context_.messenger.Reply(address, std::move(pending->message));
+  };
+  for (const wire::WriteRequest& request : batch.requests()) {
+    wire::WriteReply* reply = pending->message.mutable_write_batch_reply()->add_replies();
+    reply->set_disk_id(context_.store.GetStatus().state().disk_id());
+    if (!AcceptsWrite(request, has_lease)) continue;
+    ++pending->remaining_count;
+    context_.store.Submit(WriteStoredRecord{request},
+                          [this, reply, complete_step](const StoreEvent& event) {
+                            reply->set_outcome(event.outcome);
+                            if (event.summary) {
+                              reply->set_copy_delay_s(event.summary->metadata().copy_delay_s());
+                              IndexRecord(*event.summary);
+                            }
+                            complete_step();
+                          });
+  }
+  complete_step();
 }
 
 void Replica::StoreCopy(wire::WriteRequest request,

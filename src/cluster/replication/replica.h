@@ -30,6 +30,7 @@ class Replica {
   Replica(ReplicationContext& context, PackedSummaries summaries);
 
   void HandleWrite(const ReplyAddress& address, const wire::WriteRequest& request, bool has_lease);
+  void HandleWriteBatch(const ReplyAddress& address, const wire::WriteBatch& batch, bool has_lease);
   // Stores a copy that the caller has checked. `on_outcome` runs once that is synced or has failed.
   void StoreCopy(wire::WriteRequest request,
                  std::function<void(wire::WriteReply::Outcome)> on_outcome);
@@ -77,6 +78,7 @@ class Replica {
   std::set<std::string> TakeChangedRecords() { return std::exchange(changed_records_, {}); }
 
  private:
+  bool AcceptsWrite(const wire::WriteRequest& request, bool has_lease) const;
   void IndexRecord(const wire::RecordSummary& summary);
   // Adds the record to the sets of IDs that it belongs in.
   void TrackRecord(const wire::RecordSummary& summary);

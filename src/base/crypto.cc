@@ -11,7 +11,9 @@
 namespace seqsplit {
 
 Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
-  if (EVP_DigestInit_ex2(context_.get(), EVP_sha256(), nullptr) != 1) std::abort();
+  // With EVP_sha256(), each initialization would look the algorithm up under a lock.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  if (EVP_DigestInit_ex2(context_.get(), kAlgorithm, nullptr) != 1) std::abort();
 }
 
 Sha256& Sha256::Update(std::string_view bytes) {
@@ -31,7 +33,8 @@ std::string ComputeSha256(std::string_view bytes) { return Sha256().Update(bytes
 StreamCipher::StreamCipher(std::string key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
   key.resize(kKeySize);
   constexpr std::array<unsigned char, 16> kInitialCounter{};
-  if (EVP_EncryptInit_ex2(context_.get(), EVP_aes_128_ctr(),
+  static const EVP_CIPHER* const kAlgorithm = EVP_CIPHER_fetch(nullptr, "AES-128-CTR", nullptr);
+  if (EVP_EncryptInit_ex2(context_.get(), kAlgorithm,
                           reinterpret_cast<const unsigned char*>(key.data()),
                           kInitialCounter.data(), nullptr) != 1) {
     std::abort();

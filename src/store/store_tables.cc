@@ -86,8 +86,8 @@ Status StoreTables::Create() {
 
 Status StoreTables::LoadKeys(const std::string& path) {
   std::vector<wire::KeyReference> references;
+  wire::SummaryRowKeys row;
   SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitAll([&](std::string_view value) -> Status {
-    wire::SummaryRow row;
     SEQSPLIT_RETURN_IF_ERROR(ParseRowValue(value, row));
     if (row.has_key()) references.push_back(row.key());
     if (row.has_summary_key()) references.push_back(row.summary_key());

@@ -1,6 +1,6 @@
 #include "cluster/replication/deletion_markers.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 #include <xxhash.h>
 
 #include <charconv>
@@ -15,7 +15,9 @@ constexpr size_t kHashDigitCount = 16;
 uint64_t HashText(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
 std::string FormatKey(std::string_view prefix, const std::string& principal, uint64_t hash) {
-  return fmt::format("{}{:0{}x}{}", prefix, hash, kHashDigitCount, principal);
+  std::string key(prefix.size() + kHashDigitCount + principal.size(), '\0');
+  fmt::format_to(key.data(), FMT_COMPILE("{}{:016x}{}"), prefix, hash, principal);
+  return key;
 }
 
 std::optional<std::pair<std::string, uint64_t>> ParseKey(std::string_view prefix,

@@ -23,6 +23,7 @@ using google::protobuf::io::CodedOutputStream;
 constexpr std::string_view kIdPrefix = "resp_";
 constexpr size_t kIdByteCount = 16;
 constexpr size_t kMaxVarintByteCount = 10;
+constexpr size_t kTypicalSlotByteCount = 128;
 constexpr int kSharedValueCount = 2;
 constexpr size_t kMaxSpareByteCount = 512;  // Of a page.
 
@@ -79,15 +80,22 @@ class SlotReader {
 };
 
 void AppendResponseId(std::string& bytes, std::string_view id) {
-  const bool is_standard =
-      id.starts_with(kIdPrefix) && id.size() == kIdPrefix.size() + 2 * kIdByteCount &&
-      id.find_first_not_of("0123456789abcdef", kIdPrefix.size()) == std::string_view::npos;
-  AppendNumber(bytes, is_standard ? 0 : id.size() + 1);
-  if (is_standard) {
-    boost::algorithm::unhex(id.substr(kIdPrefix.size()), std::back_inserter(bytes));
-  } else {
-    bytes += id;
+  // A table avoids a mispredicted branch for each digit.
+  static constexpr auto kDigitValues = [] {
+    std::array<int, 256> values{};
+    values.fill(-1);
+    for (int value = 0; value < 16; ++value) values["0123456789abcdef"[value]] = value;
+    return values;
+  }();
+  bool is_standard = id.starts_with(kIdPrefix) && id.size() == kIdPrefix.size() + 2 * kIdByteCount;
+  std::array<char, kIdByteCount> id_bytes{};
+  for (size_t index = 0; is_standard && index < 2 * kIdByteCount; ++index) {
+    const int value = kDigitValues[static_cast<uint8_t>(id[kIdPrefix.size() + index])];
+    is_standard = value >= 0;
+    id_bytes[index / 2] = static_cast<char>(id_bytes[index / 2] * 16 + value);
   }
+  AppendNumber(bytes, is_standard ? 0 : id.size() + 1);
+  bytes += is_standard ? std::string_view(id_bytes.data(), kIdByteCount) : id;
 }
 
 // Adds `sign` times the creation times to the activity times, modulo 2^64.
@@ -186,6 +194,7 @@ void PackedSummaries::Replace(SummarySlot slot, const wire::RecordSummary& summa
   wire::RecordMetadata& metadata = *remaining_fields_.mutable_metadata();
   ShiftActivityTime(metadata, /*sign=*/-1);
   std::string numbers;
+  numbers.reserve(kTypicalSlotByteCount);
   uint64_t mask = 0;
   int field_index = 0;
   VisitNumbers(remaining_fields_, [&](uint64_t value, Encoding encoding) {
@@ -204,6 +213,7 @@ void PackedSummaries::Replace(SummarySlot slot, const wire::RecordSummary& summa
   metadata.clear_idempotency_key();
 
   std::string bytes;
+  bytes.reserve(kTypicalSlotByteCount);
   AppendNumber(bytes, summary.metadata().created_unix_ms());
   AppendResponseId(bytes, summary.metadata().response_id());
   for (const wire::RecordSummary* fields : {&location_fields_, &remaining_fields_})

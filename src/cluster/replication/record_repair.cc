@@ -10,7 +10,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // Bounds the time of one tick, which every heartbeat and token of this node waits for.
-constexpr int kScanStepRecordCount = 1000;
+constexpr size_t kScanStepRecordCount = 1000;
 constexpr int kMaxScheduledCountPerScan = 256;
 constexpr size_t kMaxPendingCount = 8192;  // Above it, as while repairs fail, the backlog waits.
 // Concurrent repairs share disk syncs. Their number grows while they take less than the target, so
@@ -241,25 +241,25 @@ std::set<NodeId> RecordRepair::UpdateAbsences() {
 
 void RecordRepair::StartScan() {
   target_replica_count_ = std::max(kCommitMachineCount, context_.directory.GetTargetReplicaCount());
-  scan_cursor_ = 0;
+  scan_cursor_ = "";
   scan_repair_count_ = 0;
   backlog_ = RepairBacklog(context_.core.now);
 }
 
 void RecordRepair::ContinueScan() {
-  const PackedSummaries& summaries = replica_.GetSummaries();
+  const std::vector<SummarySlot> slots =
+      replica_.GetRecords().ListNextSlots(scan_cursor_.value(), kScanStepRecordCount);
   wire::RecordSummary summary;
-  SummarySlot slot = summaries.FindUsedSlot(scan_cursor_.value());
-  for (int count = 0; count < kScanStepRecordCount && slot < summaries.GetSlotCount();
-       ++count, slot = summaries.FindUsedSlot(slot + 1)) {
-    summaries.UnpackTo(slot, summary);
+  for (const SummarySlot slot : slots) {
+    replica_.GetSummaries().UnpackTo(slot, summary);
     if (IsUnderReplicated(summary) && ++scan_repair_count_ > kMaxScheduledCountPerScan) {
       backlog_.AddSlot(SelectPriority(summary), slot, context_.core.now);
     } else if (!summary.is_released()) {
       EvaluateSummary(summary, /*was_written=*/false);
     }
   }
-  scan_cursor_ = slot < summaries.GetSlotCount() ? std::optional(slot) : std::nullopt;
+  scan_cursor_ = summary.metadata().response_id();
+  if (slots.size() < kScanStepRecordCount) scan_cursor_.reset();
 }
 
 bool RecordRepair::IsUnderReplicated(const wire::RecordSummary& summary) const {

@@ -84,8 +84,8 @@ class RecordRepair {
   int target_replica_count_ = kCommitMachineCount;
   std::map<NodeId, Instant> deferral_end_times_;  // Of the members that are not writable.
   std::set<NodeId> awaited_nodes_;                // Those of them before that time.
-  // Every record is evaluated again when those or `live_disk_ids_` change. This is the next one.
-  std::optional<SummarySlot> scan_cursor_ = 0;
+  // Every record is evaluated again when those or `live_disk_ids_` change. This is the latest.
+  std::optional<std::string> scan_cursor_ = "";
   int scan_repair_count_ = 0;  // The under-replicated records that the scan has found.
   RepairBacklog backlog_;
   std::map<std::string, PendingRepair> pending_;

@@ -83,6 +83,19 @@ void RestoreGenerationEntry(ReplicationContext& context, const wire::RecordMetad
   }
 }
 
+// The event of a write that changed nothing can precede the save of locations that `index` has.
+void PutCopy(const wire::RecordSummary& summary, SummaryIndex& index) {
+  std::optional<wire::RecordSummary> indexed;
+  if (summary.generation() != 0 && summary.locations().empty())
+    indexed = index.Find(summary.metadata().response_id());
+  if (!indexed || indexed->generation() != summary.generation() ||
+      indexed->token_count() != summary.token_count()) {
+    return index.Put(summary);
+  }
+  *indexed->mutable_metadata() = summary.metadata();
+  index.Put(*indexed);
+}
+
 }  // namespace
 
 bool IsListed(const google::protobuf::RepeatedPtrField<wire::ReplicaLocation>& locations,
@@ -367,7 +380,7 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
     // Two sets of replicas exist, with different lengths. A repair merges them.
     if (is_newer && !summary.locations().empty()) {
       summary.clear_locations();
-      records_.Replace(summary);
+      records_.Put(summary);
       changed_records_.insert(update.response_id());
     }
     return;
@@ -384,7 +397,7 @@ void Replica::HandleLocationUpdate(const wire::LocationUpdate& update) {
   }
   // If the save is lost, the record is only checked once more after a restart.
   ApplyLocationUpdate(update, summary);
-  records_.Replace(summary);
+  records_.Put(summary);
   changed_records_.insert(update.response_id());
   if (can_write) context_.store.Submit(SaveLocations{update});
 }
@@ -514,9 +527,16 @@ void Replica::EraseExpiredRecords() {
 
 void Replica::IndexRecord(const wire::RecordSummary& summary) {
   const std::string& response_id = summary.metadata().response_id();
-  if (!UnindexRecord(response_id)) UnindexReleasedSummary(response_id);
-  (summary.is_released() ? released_summaries_ : records_).Add(summary);
-  if (!summary.is_released()) changed_records_.insert(response_id);
+  if (summary.is_released()) {
+    UnindexRecord(response_id);
+    released_summaries_.Put(summary);
+  } else {
+    UnindexReleasedSummary(response_id);
+    unfinished_background_ids_.erase(response_id);
+    undecided_ids_.erase(response_id);
+    PutCopy(summary, records_);
+    changed_records_.insert(response_id);
+  }
   TrackRecord(summary);
   ApplyMarkers(summary);
 }

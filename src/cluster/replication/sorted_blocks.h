@@ -45,6 +45,17 @@ class SortedBlocks {
     return block_index == blocks_.size() ? nullptr : &blocks_[block_index][index];
   }
 
+  // Visits the values from the position on, while `visit` returns true.
+  void VisitFollowing(const auto& is_before, const auto& visit) const {
+    for (auto [block_index, index] = FindPosition(is_before); block_index < blocks_.size();
+         ++block_index, index = 0) {
+      const Block& block = blocks_[block_index];
+      for (; index < block.size(); ++index) {
+        if (!visit(block[index])) return;
+      }
+    }
+  }
+
   // Visits the values before the position, in descending order, while `visit` returns true.
   void VisitPreceding(const auto& is_before, const auto& visit) const {
     auto [block_index, index] = FindPosition(is_before);

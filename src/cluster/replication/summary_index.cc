@@ -1,9 +1,10 @@
 #include "cluster/replication/summary_index.h"
 
+#include <fmt/compile.h>
 #include <xxhash.h>
 
 #include <boost/container/static_vector.hpp>
-#include <cstring>
+#include <charconv>
 #include <limits>
 
 namespace seqsplit {
@@ -39,21 +40,25 @@ bool IsMatch(const wire::ListRequest& request, const wire::RecordMetadata& metad
           metadata.first_message_hash() == request.prompt_key_hash());
 }
 
-// Most comparisons need only a copied prefix, which saves two cache misses.
-void SortByResponseId(const PackedSummaries& summaries, std::vector<SummarySlot>& slots) {
-  std::vector<std::pair<std::array<char, 12>, SummarySlot>> keys(slots.size());
-  for (size_t index = 0; index < slots.size(); ++index) {
-    auto& [prefix, slot] = keys[index];
-    slot = slots[index];
-    summaries.GetResponseId(slot).copy(prefix.data(), prefix.size());
+// Returns the greatest number whose "resp_" and eight digits do not follow `response_id`, or 0.
+uint32_t ComputeIdPrefix(std::string_view response_id) {
+  constexpr size_t kDigitOffset = 5;
+  std::array<char, kDigitOffset + 8> text{};
+  const auto format_prefix = [&](uint32_t prefix) {
+    fmt::format_to(text.data(), FMT_COMPILE("resp_{:08x}"), prefix);
+    return std::string_view(text.data(), text.size());
+  };
+  uint32_t prefix = 0;
+  if (response_id.size() >= text.size()) {
+    std::from_chars(response_id.data() + kDigitOffset, response_id.data() + text.size(), prefix,
+                    16);
+    if (response_id.starts_with(format_prefix(prefix))) return prefix;
   }
-  std::ranges::sort(keys, [&](const auto& left, const auto& right) {
-    const int order = std::memcmp(left.first.data(), right.first.data(), left.first.size());
-    return order != 0
-               ? order < 0
-               : summaries.GetResponseId(left.second) < summaries.GetResponseId(right.second);
-  });
-  for (size_t index = 0; index < slots.size(); ++index) slots[index] = keys[index].second;
+  prefix = 0;
+  for (uint32_t bit = 1U << 31; bit != 0; bit >>= 1) {
+    if (format_prefix(prefix | bit) <= response_id) prefix |= bit;
+  }
+  return prefix;
 }
 
 void SortStablyByCreationTime(const PackedSummaries& summaries, std::vector<SummarySlot>& slots) {
@@ -65,7 +70,10 @@ void SortStablyByCreationTime(const PackedSummaries& summaries, std::vector<Summ
 }  // namespace
 
 auto SummaryIndex::MakeIdPredicate(const std::string& response_id) const {
-  return [&](SummarySlot slot) { return summaries_.GetResponseId(slot) < response_id; };
+  return [this, &response_id, prefix = ComputeIdPrefix(response_id)](const IdEntry& entry) {
+    return entry.prefix != prefix ? entry.prefix < prefix
+                                  : summaries_.GetResponseId(entry.slot) < response_id;
+  };
 }
 
 auto SummaryIndex::MakeQueryPredicate(uint32_t hash, int64_t unix_ms,
@@ -79,15 +87,22 @@ auto SummaryIndex::MakeQueryPredicate(uint32_t hash, int64_t unix_ms,
 }
 
 void SummaryIndex::StageSlot(SummarySlot slot, const wire::RecordSummary& summary) {
-  staged_slots_.push_back(slot);
+  staged_id_entries_.push_back({ComputeIdPrefix(summary.metadata().response_id()), slot});
   for (const uint32_t hash : ListHashes(summary)) staged_query_entries_.push_back({hash, slot});
 }
 
 void SummaryIndex::IndexStagedSlots() {
-  std::vector<SummarySlot> slots = std::exchange(staged_slots_, {});
-  size_ = slots.size();
-  SortByResponseId(summaries_, slots);
-  for (const SummarySlot slot : slots) slots_.Append(slot);
+  size_ = staged_id_entries_.size();
+  std::ranges::sort(staged_id_entries_, [&](const IdEntry& left, const IdEntry& right) {
+    if (left.prefix != right.prefix) return left.prefix < right.prefix;
+    return summaries_.GetResponseId(left.slot) < summaries_.GetResponseId(right.slot);
+  });
+  std::vector<SummarySlot> slots;
+  slots.reserve(size_);
+  for (const IdEntry& entry : std::exchange(staged_id_entries_, {})) {
+    id_entries_.Append(entry);
+    slots.push_back(entry.slot);
+  }
   SortStablyByCreationTime(summaries_, slots);
   std::vector<SummarySlot> ranks(summaries_.GetSlotCount());
   for (SummarySlot rank = 0; rank < slots.size(); ++rank) ranks[slots[rank]] = rank;
@@ -97,10 +112,17 @@ void SummaryIndex::IndexStagedSlots() {
   for (const auto& [hash, rank] : entries) query_entries_.Append({hash, slots[rank]});
 }
 
-void SummaryIndex::Add(const wire::RecordSummary& summary) {
+void SummaryIndex::Put(const wire::RecordSummary& summary) {
   const std::string& response_id = summary.metadata().response_id();
+  if (const std::optional<SummarySlot> slot = FindSlot(response_id)) {
+    if (summaries_.GetCreationTime(*slot) == summary.metadata().created_unix_ms() &&
+        ListHashes(summaries_.Unpack(*slot)) == ListHashes(summary)) {
+      return summaries_.Replace(*slot, summary);
+    }
+    Erase(response_id);
+  }
   const SummarySlot slot = summaries_.Add(summary);
-  slots_.Insert(MakeIdPredicate(response_id), slot);
+  id_entries_.Insert(MakeIdPredicate(response_id), {ComputeIdPrefix(response_id), slot});
   for (const uint32_t hash : ListHashes(summary)) {
     query_entries_.Insert(
         MakeQueryPredicate(hash, summary.metadata().created_unix_ms(), response_id), {hash, slot});
@@ -108,25 +130,21 @@ void SummaryIndex::Add(const wire::RecordSummary& summary) {
   ++size_;
 }
 
-void SummaryIndex::Replace(const wire::RecordSummary& summary) {
-  summaries_.Replace(FindSlot(summary.metadata().response_id()).value(), summary);
-}
-
 bool SummaryIndex::Erase(const std::string& response_id) {
   const std::optional<SummarySlot> slot = FindSlot(response_id);
   if (!slot) return false;
   for (const uint32_t hash : ListHashes(summaries_.Unpack(*slot)))
     query_entries_.Erase(MakeQueryPredicate(hash, summaries_.GetCreationTime(*slot), response_id));
-  slots_.Erase(MakeIdPredicate(response_id));
+  id_entries_.Erase(MakeIdPredicate(response_id));
   summaries_.Erase(*slot);
   --size_;
   return true;
 }
 
 std::optional<SummarySlot> SummaryIndex::FindSlot(const std::string& response_id) const {
-  const SummarySlot* slot = slots_.Find(MakeIdPredicate(response_id));
-  if (slot == nullptr || summaries_.GetResponseId(*slot) != response_id) return std::nullopt;
-  return *slot;
+  const IdEntry* entry = id_entries_.Find(MakeIdPredicate(response_id));
+  if (entry == nullptr || summaries_.GetResponseId(entry->slot) != response_id) return std::nullopt;
+  return entry->slot;
 }
 
 std::optional<wire::RecordSummary> SummaryIndex::Find(const std::string& response_id) const {
@@ -138,9 +156,19 @@ wire::RecordSummary SummaryIndex::GetSummary(const std::string& response_id) con
 }
 
 std::optional<wire::RecordSummary> SummaryIndex::FindNext(const std::string& response_id) const {
-  const SummarySlot* next =
-      slots_.Find([&](SummarySlot slot) { return summaries_.GetResponseId(slot) <= response_id; });
-  return next == nullptr ? std::nullopt : std::optional(summaries_.Unpack(*next));
+  const std::vector<SummarySlot> slots = ListNextSlots(response_id, /*max_count=*/1);
+  return slots.empty() ? std::nullopt : std::optional(summaries_.Unpack(slots.front()));
+}
+
+std::vector<SummarySlot> SummaryIndex::ListNextSlots(const std::string& response_id,
+                                                     size_t max_count) const {
+  const std::string first_id = response_id + '\0';
+  std::vector<SummarySlot> slots;
+  id_entries_.VisitFollowing(MakeIdPredicate(first_id), [&](const IdEntry& entry) {
+    slots.push_back(entry.slot);
+    return slots.size() < max_count;
+  });
+  return slots;
 }
 
 void SummaryIndex::VisitCandidates(const wire::ListRequest& request, const Visitor& visit) const {

@@ -23,10 +23,8 @@ class SummaryIndex {
   void StageSlot(SummarySlot slot, const wire::RecordSummary& summary);
   void IndexStagedSlots();
 
-  // Requires that the index lacks the ID.
-  void Add(const wire::RecordSummary& summary);
-  // Requires a summary with equal metadata.
-  void Replace(const wire::RecordSummary& summary);
+  // Replaces any summary with the same ID.
+  void Put(const wire::RecordSummary& summary);
   // Returns false if the index lacks the ID.
   bool Erase(const std::string& response_id);
 
@@ -37,6 +35,8 @@ class SummaryIndex {
   wire::RecordSummary GetSummary(const std::string& response_id) const;
   // Returns the summary with the least ID that is greater than `response_id`.
   std::optional<wire::RecordSummary> FindNext(const std::string& response_id) const;
+  // Returns the slots of up to `max_count` summaries from that one on.
+  std::vector<SummarySlot> ListNextSlots(const std::string& response_id, size_t max_count) const;
 
   // Visits the matches from the cursor of `request` on, newest first, while `visit` returns true.
   void VisitMatches(const wire::ListRequest& request, const Visitor& visit) const;
@@ -45,6 +45,11 @@ class SummaryIndex {
                          const Visitor& visit) const;
 
  private:
+  struct IdEntry {
+    uint32_t prefix = 0;  // Orders most IDs without a read of their slots.
+    SummarySlot slot = 0;
+  };
+
   struct QueryEntry {
     auto operator<=>(const QueryEntry&) const = default;
 
@@ -59,9 +64,9 @@ class SummaryIndex {
 
   PackedSummaries& summaries_;
   size_t size_ = 0;
-  SortedBlocks<SummarySlot> slots_;         // By response ID.
+  SortedBlocks<IdEntry> id_entries_;        // By response ID.
   SortedBlocks<QueryEntry> query_entries_;  // By hash, creation time and response ID.
-  std::vector<SummarySlot> staged_slots_;
+  std::vector<IdEntry> staged_id_entries_;
   std::vector<QueryEntry> staged_query_entries_;
 };
 

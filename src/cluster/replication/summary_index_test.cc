@@ -139,8 +139,11 @@ TEST(SummaryIndexTest, AgreesWithAMapAfterABulkLoadAndAfterChanges) {
   for (int step = 0; step < 10'000; ++step) {
     const std::string id = DrawResponseId(random);
     const bool was_present = expected.erase(id) > 0;
-    ASSERT_EQ(index.Erase(id), was_present);
-    if (!was_present) index.Add(create_summary(id));
+    if (step % 3 == 0) {
+      ASSERT_EQ(index.Erase(id), was_present);
+    } else {
+      index.Put(create_summary(id));
+    }
   }
   check_index();
   for (const auto& [id, summary] : std::exchange(expected, {})) index.Erase(id);

@@ -129,6 +129,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Replication: any three replicas, found by asking everyone](replication-without-consensus.md)
 - [A majority for the catalog](majority-for-the-catalog.md)
 - [Keeping two histories apart](keeping-histories-apart.md)
+- [A million records: a packed index, and repair in batches](million-records.md)
 - [Bounded disk use: short retention, token blocks and surplus copies](bounded-disk-use.md)
 - [Removing a node that knows the cluster secret](removing-a-node.md)
 - [Backing up a running cluster](online-backup.md)

@@ -2,7 +2,6 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
-#include <boost/algorithm/hex.hpp>
 #include <span>
 #include <utility>
 
@@ -21,6 +20,7 @@ using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
 constexpr std::string_view kIdPrefix = "resp_";
+constexpr std::string_view kIdDigits = "0123456789abcdef";
 constexpr size_t kIdByteCount = 16;
 constexpr size_t kMaxVarintByteCount = 10;
 constexpr size_t kTypicalSlotByteCount = 128;
@@ -68,7 +68,11 @@ class SlotReader {
     response_id = id_tag_ == 0 ? kIdPrefix : id_bytes_;
     if (id_tag_ != 0) return;
     response_id.resize(kIdPrefix.size() + 2 * kIdByteCount);
-    boost::algorithm::hex_lower(id_bytes_, &response_id[kIdPrefix.size()]);
+    char* digit = &response_id[kIdPrefix.size()];
+    for (const uint8_t byte : id_bytes_) {
+      *digit++ = kIdDigits[byte / 16];
+      *digit++ = kIdDigits[byte % 16];
+    }
   }
 
  private:
@@ -84,7 +88,7 @@ void AppendResponseId(std::string& bytes, std::string_view id) {
   static constexpr auto kDigitValues = [] {
     std::array<int, 256> values{};
     values.fill(-1);
-    for (int value = 0; value < 16; ++value) values["0123456789abcdef"[value]] = value;
+    for (int value = 0; value < 16; ++value) values[kIdDigits[value]] = value;
     return values;
   }();
   bool is_standard = id.starts_with(kIdPrefix) && id.size() == kIdPrefix.size() + 2 * kIdByteCount;

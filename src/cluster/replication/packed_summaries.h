@@ -2,9 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "cluster/replication.pb.h"
@@ -67,7 +67,7 @@ class PackedSummaries {
     const std::string& GetValue(uint32_t index) const { return values_[index].first; }
 
    private:
-    std::unordered_map<std::string, uint32_t> indexes_;
+    std::map<std::string, uint32_t> indexes_;
     std::vector<std::pair<std::string, uint32_t>> values_;
     std::vector<uint32_t> free_indexes_;
   };

@@ -3,7 +3,6 @@
 #include <fmt/compile.h>
 #include <xxhash.h>
 
-#include <boost/container/static_vector.hpp>
 #include <charconv>
 #include <limits>
 
@@ -17,10 +16,11 @@ uint32_t HashQuery(std::string_view principal, std::string_view idempotency_key,
 }
 
 // Returns the distinct hashes of the queries that find `summary`.
-boost::container::static_vector<uint32_t, 5> ListHashes(const wire::RecordSummary& summary) {
+std::vector<uint32_t> ListHashes(const wire::RecordSummary& summary) {
   const wire::RecordMetadata& metadata = summary.metadata();
-  boost::container::static_vector<uint32_t, 5> hashes;
+  std::vector<uint32_t> hashes;
   if (summary.is_released() && metadata.idempotency_key().empty()) return hashes;
+  hashes.reserve(5);
   for (const uint32_t hash : {HashQuery(metadata.principal(), "", 0),
                               HashQuery(metadata.principal(), metadata.idempotency_key(), 0),
                               HashQuery(metadata.principal(), "", metadata.prompt_key_hash()),

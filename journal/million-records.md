@@ -1,0 +1,47 @@
+# A million records
+
+**Problem.** With a million records a node took 31 s to start and 828 MB. An emptied disk refilled at a few hundred records a second, and a restart of 30 s made 23,000 needless copies.
+
+**Method.** `fill_stores` multiplied 20 real records of 4.5 kB and 128 tokens, without idempotency keys. Starts are of one of three nodes with a million records each, in tmpfs, until it has a lease.
+Refills and restarts are of one of five nodes with 200,000 records in all, on one disk. All nodes shared four cores of a host with a load of 50 to 140 on 32. Each figure is one run, or two where two are given.
+
+## The index
+
+| Option | Result |
+|---|---|
+| SQLite indexes on owner, key and conversation | Not built. SQLite leaves copies of moved rows, so these hashes would outlast a record's erasure. Each commit would write up to five more pages |
+| Summaries on disk, read on demand | Not built. The core must not block, so key votes, lists, expiry, audits and four scans would become asynchronous, and would stop with a hung disk |
+| **The same summaries in memory, packed** | Chosen. No protocol and no stored format changes |
+
+Locations and all fields that records share are interned. The rest are varints in pages of 64 slots, and the indexes are sorted blocks of 8-byte entries. A field that is added later is interned by default,
+and a test sets every field by reflection.
+
+| Change | Start | Resident memory, of which 32 MB are mapped files |
+|---|---|---|
+| Before | 32.1 and 30.9 s | 828 MB |
+| Packed summaries, indexed by sorting | 11.1 and 11.0 s | 171 MB |
+| OpenSSL's algorithms fetched once, a first pass that skips the summaries, and an ID prefix in the index (measured together) | 7.5 s under a profiler, 5.9 s | 173 MB |
+
+The goal was 5 s and 100 MB. The encryption keys take 32 MB. Reading them on demand would make a read error look like an erased key unless every caller changes, so they stay. The start is now flat:
+30% decrypts and parses rows, 15% packs, 14% checks keys and 24% indexes. A start from a cold disk was not measured.
+
+## Restarts
+
+Delaying every repair would slow the small clusters for which it is cheap. So a scan schedules 256 repairs as before, and the rest wait 5 minutes if they have two live copies. The price is that most
+records of a dead machine have two copies for that long. Last copies never wait. The backlog holds slot numbers, where each repair had two tree nodes that every catalog exchange walked.
+
+## Refills
+
+| Change | Copies a second | Slowest list or key check meanwhile |
+|---|---|---|
+| Before | 549 | 1.9 s |
+| Packed index, backlog, and one assigned holder for each record | 933 | 0.09 s |
+| Batches | 1,659 | 0.08 s |
+
+A repair took about 21 messages, and three event loops validated each token by reflection. Copying ranges of the database file would be faster, but each store has its own keys and its own subset of records.
+A batch keeps the steps of a single repair and replaces only the lookup, by the stored locations. The release of copies never relied on a lookup being recent, so its argument still holds.
+
+## What went wrong
+
+- Two holders that repaired one record at once caused 20 to 35 lookups in 1,500 records. I blamed a stale schedule, which was only part of it: the event of the losing write erased the winner's locations from memory.
+- Scanning in the order of slots reads the sender's disk in order, but writes four of the receiver's indexes at random. The receiver is the limit, so scans follow the IDs.

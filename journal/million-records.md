@@ -30,6 +30,8 @@ The goal was 5 s and 100 MB. The encryption keys take 32 MB. Reading them on dem
 Delaying every repair would slow the small clusters for which it is cheap. So a scan schedules 256 repairs as before, and the rest wait 5 minutes if they have two live copies. The price is that most
 records of a dead machine have two copies for that long. Last copies never wait. The backlog holds slot numbers, where each repair had two tree nodes that every catalog exchange walked.
 
+A stop of 30 s caused 22,996 copies and 104 s of CPU on the other four nodes before, and 449 copies and 18 s with all changes of this entry.
+
 ## Refills
 
 | Change | Copies a second | Slowest list or key check meanwhile |
@@ -37,6 +39,11 @@ records of a dead machine have two copies for that long. Last copies never wait.
 | Before | 549 | 1.9 s |
 | Packed index, backlog, and one assigned holder for each record | 933 | 0.09 s |
 | Batches | 1,659 | 0.08 s |
+| Scans in the order of IDs, and the faster index | 1,758 and 2,278; about 2,700 while copying | 0.25 s |
+| The same with a million records on three nodes in tmpfs: 275 s | 3,633 | 3.4 s, at a host load of 200 |
+
+That is about 95 Mbit/s of these small records, so the goal of half a link is met only up to 190 Mbit/s. The CPU is the limit: the receiver spends 0.2 ms on a record, two thirds of it in its store.
+The first two rows are from the first 40 and 30 s of a refill, and the later runs had 3,000 surplus copies from interrupted ones.
 
 A repair took about 21 messages, and three event loops validated each token by reflection. Copying ranges of the database file would be faster, but each store has its own keys and its own subset of records.
 A batch keeps the steps of a single repair and replaces only the lookup, by the stored locations. The release of copies never relied on a lookup being recent, so its argument still holds.

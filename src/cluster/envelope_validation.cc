@@ -1,5 +1,8 @@
 #include "cluster/envelope_validation.h"
 
+#include <algorithm>
+#include <typeinfo>
+
 #include "plan/context.h"
 #include "plan/record.h"
 
@@ -45,14 +48,21 @@ bool HasConsistentFields(const Message& message, const ModelShape& model) {
              message, [](auto& span) { return span.layer_count() <= kMaxLayerCount; });
 }
 
+bool IsInRange(int32_t value) { return value >= 0 && value <= kMaxInt32Value; }
+
+bool IsValidToken(const wire::Token& token) {
+  return IsInRange(token.index()) && IsInRange(token.token_id()) &&
+         IsInRange(token.finish_reason()) &&
+         std::ranges::all_of(token.top_logprobs(), IsInRange, &wire::TokenLogprob::token_id);
+}
+
 bool HasValuesInRange(const Message& message, const FieldDescriptor* field) {
   const auto& reflection = *message.GetReflection();
-  const auto is_in_range = [](int32_t value) { return value >= 0 && value <= kMaxInt32Value; };
   switch (field->cpp_type()) {
     case FieldDescriptor::CPPTYPE_INT32:
-      if (!field->is_repeated()) return is_in_range(reflection.GetInt32(message, field));
+      if (!field->is_repeated()) return IsInRange(reflection.GetInt32(message, field));
       for (int index = reflection.FieldSize(message, field); index-- > 0;) {
-        if (!is_in_range(reflection.GetRepeatedInt32(message, field, index))) return false;
+        if (!IsInRange(reflection.GetRepeatedInt32(message, field, index))) return false;
       }
       return true;
     case FieldDescriptor::CPPTYPE_INT64: {
@@ -60,7 +70,7 @@ bool HasValuesInRange(const Message& message, const FieldDescriptor* field) {
       return value >= -kMaxInt64Value && value <= kMaxInt64Value;
     }
     case FieldDescriptor::CPPTYPE_ENUM:
-      return field->is_repeated() || is_in_range(reflection.GetEnumValue(message, field));
+      return field->is_repeated() || IsInRange(reflection.GetEnumValue(message, field));
     default:
       return true;
   }
@@ -69,6 +79,10 @@ bool HasValuesInRange(const Message& message, const FieldDescriptor* field) {
 }  // namespace
 
 Status ValidateMessage(const Message& message, const ModelShape& model) {
+  // Reflection on each token would take a third of the event loop's time during a backup.
+  if (typeid(message) == typeid(wire::Token) &&
+      IsValidToken(static_cast<const wire::Token&>(message)))
+    return {};
   const auto& reflection = *message.GetReflection();
   std::vector<const FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);

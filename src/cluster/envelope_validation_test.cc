@@ -38,6 +38,15 @@ TEST(EnvelopeValidationTest, NamesTheInvalidField) {
   }
 }
 
+TEST(EnvelopeValidationTest, ChecksEveryIntegerOfAToken) {
+  ASSERT_EQ(wire::Token::descriptor()->field_count(), 6) << "IsValidToken needs the new field";
+  for (const std::string field :
+       {"index: -1", "token_id: -1", "finish_reason: -1", "top_logprobs { token_id: -1 }"}) {
+    EXPECT_THAT(ValidateText("replication { lookup_reply { copy { tokens { " + field + " } } } }"),
+                testing::HasSubstr("out of range"));
+  }
+}
+
 TEST(EnvelopeValidationTest, ChecksTheHeadCountOnlyForTheOwnModel) {
   EXPECT_EQ(ValidateText(BuildQuery("other")), "");
   EXPECT_THAT(ValidateText(BuildQuery("own")), testing::HasSubstr("Plan"));

@@ -92,7 +92,7 @@ TEST_F(RestoredStoreTest, AFinalLengthCutsTheCopiesOfItsOwnClusterOnly) {
       WriteArchive(2, {BuildRecord("record", 5),
                        BuildCatalogEntry(wire::CatalogEntry::CANCELLATION, "record", "5")});
   const fs::path stale = WriteArchive(1, {BuildRecord("record", 9)});
-  EXPECT_EQ(RestoreArchives({cancelled, stale}).records.at(0).token_count(), 5);
+  EXPECT_EQ(RestoreArchives({cancelled, stale}).records.Unpack(0).token_count(), 5);
 
   const fs::path continued = WriteArchive(
       1, {BuildRecord("record", 9),

@@ -28,14 +28,23 @@ std::optional<SummarySlot> RepairBacklog::TakeSlot(
     Instant now, const std::function<bool(SummarySlot)>& needs_repair) {
   if (now < resume_time_) return std::nullopt;
   int dropped_count = 0;
+  const auto pop_slot = [&](std::deque<SummarySlot>& queue) {
+    const SummarySlot slot = queue.front();
+    queue.pop_front();
+    PostponeTakeover(now);
+    ++dropped_count;
+    return slot;
+  };
+  // The other holders repair in the same order, so this keeps the count of records accurate.
+  std::deque<SummarySlot>& delegated = queues_.back();
+  while (!delegated.empty() && dropped_count < kMaxDroppedSlotCount / 2 &&
+         !needs_repair(delegated.front())) {
+    pop_slot(delegated);
+  }
   for (std::deque<SummarySlot>& queue : queues_) {
-    for (; !queue.empty() && dropped_count < kMaxDroppedSlotCount; ++dropped_count) {
-      const SummarySlot slot = queue.front();
-      const bool is_needed = needs_repair(slot);
-      if (is_needed && &queue == &queues_.back() && now < takeover_time_) break;
-      queue.pop_front();
-      PostponeTakeover(now);
-      if (is_needed) return slot;
+    if (&queue == &delegated && now < takeover_time_) break;
+    while (!queue.empty() && dropped_count < kMaxDroppedSlotCount) {
+      if (const SummarySlot slot = pop_slot(queue); needs_repair(slot)) return slot;
     }
   }
   resume_time_ = now + kTickInterval;

@@ -101,6 +101,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Links under load](links-under-load.md)
 - [A round trip that rises while a connection is open](rising-round-trip.md)
 - [Addresses and certificates](addresses-and-certificates.md)
+- [Lent machines as workers](worker-nodes.md)
 
 ## Memory and spans
 

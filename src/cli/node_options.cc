@@ -8,9 +8,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/posix_file.h"
+#include "base/worker_id.h"
 #include "cli/credential_file.h"
 #include "cli/model_options.h"
 #include "cli/toml_options.h"
+#include "cluster/worker_nodes/worker_registry.h"
 #include "cluster/zones/zone_setting.h"
 #include "model/model.h"
 #include "node/host/machine_id.h"
@@ -22,7 +24,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 16;
-constexpr size_t kMaxNodeIdLength = 63;
 
 std::string CheckAddress(const std::string& text) {
   const Result<HostPort> address = ParseHostPort(text);
@@ -37,12 +38,7 @@ std::string CheckListenAddress(const std::string& text) {
 }
 
 std::string CheckNodeId(const std::string& text) {
-  const bool is_valid =
-      !text.empty() && text.size() <= kMaxNodeIdLength &&
-      std::ranges::all_of(text, [](unsigned char character) {
-        return std::isalnum(character) || std::string_view("-_.").contains(character);
-      });
-  return is_valid ? "" : "a node ID has 1 to 63 ASCII letters, digits, '-', '_' or '.'";
+  return IsNodeName(text) ? "" : "a node ID has 1 to 63 ASCII letters, digits, '-', '_' or '.'";
 }
 
 bool IsPeerAddressDetected(const NodeOptions& options) {
@@ -119,7 +115,7 @@ void NodeOptions::AddOptions(CLI::App& parser) {
                     "Nodes with different machine IDs count as different machines");
   AddPathOption(parser, "--data-dir", settings.data_directory,
                 "Directory of the records, keys and model copies");
-  parser.add_flag("--lend-only", is_lend_only, "Compute, but keep no documents or tokens on disk");
+  parser.add_flag("--lend-only", is_lend_only, "Run as a worker, which only computes");
   AddNetworkOptions(parser);
   AddServingOptions(parser);
 }
@@ -235,7 +231,17 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
   }
   result.secret = std::move(secret);
   if (result.machine_id.empty()) result.machine_id = ReadMachineId();
-  result.stores_records = !is_lend_only;
+  result.memory_budget_bytes = memory_budget_mb << 20;
+  result.enrolment_id = ParseEnrolmentId(result.secret).value_or("");
+  if (is_lend_only && !result.IsWorker()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--lend-only needs the enrolment token that `seqsplit workers enrol` prints, "
+                     "not the cluster secret. If this machine is a member, first remove it with "
+                     "`seqsplit remove`, and erase its data directory and configuration file");
+  }
+  if (result.IsWorker() && result.seed_addresses.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "a worker needs the --seed of a storage node");
+  if (result.IsWorker()) return result;
   result.peer_listen_address = *ParseHostPort(peer_listen_address);
   result.peer_address = peer_address.empty() ? FindPublicAddress(*this, peer_listen_address)
                                              : *ParseHostPort(peer_address);
@@ -246,7 +252,6 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
     result.certificate_hosts =
         ListCertificateHosts(result.url, FindPublicAddress(*this, http_listen_address));
   }
-  result.memory_budget_bytes = memory_budget_mb << 20;
   SettingTexts initial_texts = setting_texts;
   // The cluster has stored the initial calibration table, so a member needs its file no longer.
   if (const auto path = initial_texts.find("calibration");

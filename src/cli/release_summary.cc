@@ -19,6 +19,9 @@ ReleaseSummary SummarizeReleases(const nlohmann::json& status) {
     nodes_by_release[release.empty() ? kUnknownRelease : release].push_back(node);
     if (offer.value("max_version", 0) < active_version) rejected_nodes.push_back(node);
   }
+  for (const nlohmann::json& worker : status.value("workers", nlohmann::json::array())) {
+    if (worker["is_reachable"]) nodes_by_release[worker["release"]].push_back(worker["id"]);
+  }
   const bool is_mixed = nodes_by_release.size() > 1;
   ReleaseSummary summary;
   for (const auto& [release, nodes] : nodes_by_release)

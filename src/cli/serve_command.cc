@@ -19,6 +19,7 @@
 #include "node/host/heap_trimmer.h"
 #include "node/https_certificate.h"
 #include "node/node.h"
+#include "node/worker_node.h"
 
 namespace seqsplit {
 namespace {
@@ -97,6 +98,7 @@ void StartShutdownTimer() {
 
 Result<NodeExit> RunNode(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
+  if (settings.IsWorker()) return RunWorkerNode(settings);
   SEQSPLIT_ASSIGN_OR_RETURN(HttpServerSettings http, BuildHttpSettings(options));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(settings));
   http.model_name = node->GetModelName();

@@ -355,8 +355,12 @@ Status JoinCluster(CLI::App& parser, NodeOptions& options, const std::string& se
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings(secret));
-  SEQSPLIT_ASSIGN_OR_RETURN(const wire::MemberList member_list, QuerySeed(settings));
-  SEQSPLIT_RETURN_IF_ERROR(CheckSameCluster(options, state_file->GetState(), member_list));
+  if (settings.IsWorker()) {
+    SEQSPLIT_RETURN_IF_ERROR(CheckEnrolment(settings, state_file->GetState()));
+  } else {
+    SEQSPLIT_ASSIGN_OR_RETURN(const wire::MemberList member_list, QuerySeed(settings));
+    SEQSPLIT_RETURN_IF_ERROR(CheckSameCluster(options, state_file->GetState(), member_list));
+  }
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(options.GetSecretFile(), secret + "\n"));
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
   SEQSPLIT_RETURN_IF_ERROR(PrepareNodeAssets(settings, *state_file));
@@ -378,7 +382,10 @@ CommandAction DefineJoin(CLI::App& parser) {
                          ->required()
                          ->check(*parser.get_option("--seed")->get_validator(0));
   const auto* secret =
-      parser.add_option("secret", "The cluster secret; - reads it from standard input")->required();
+      parser
+          .add_option("secret",
+                      "The cluster secret or an enrolment token; - reads it from standard input")
+          ->required();
   return [=, &parser] {
     return JoinCluster(parser, *options, seed->as<std::string>(), secret->as<std::string>());
   };

@@ -27,10 +27,10 @@ void PrintTable(const std::vector<Row>& rows) {
 }
 
 Row FormatNode(const json& node, const json& status) {
-  std::string role = node["stores_records"] ? "storage" : "lend-only";
+  std::string role = node["stores_records"] ? "storage" : "worker";
+  const std::string url = node.value("url", "via " + node.value("parent", ""));
   if (node["id"] == status["scheduler"]) role += ",scheduler";
-  if (!node["is_reachable"])
-    return {node["id"], "DOWN", role, "-", "-", "-", "-", "-", "-", node["url"]};
+  if (!node["is_reachable"]) return {node["id"], "DOWN", role, "-", "-", "-", "-", "-", "-", url};
   const auto format_number = [&](const char* key, double unit, int digit_count) {
     return fmt::format("{:.{}f}", node[key].get<double>() / unit, digit_count);
   };
@@ -46,7 +46,7 @@ Row FormatNode(const json& node, const json& status) {
           format_number("generating_session_count", 1, 0),
           format_number("memory_reserved_bytes", 1 << 20, 0) + "/" +
               format_number("memory_budget_bytes", 1 << 20, 0),
-          node["url"]};
+          url};
 }
 
 CommandAction DefineStatus(CLI::App& parser) {
@@ -70,6 +70,8 @@ CommandAction DefineStatus(CLI::App& parser) {
     std::vector<Row> rows{{"NODE", "STATE", "ROLE", "TOP/S", "SEND-MBIT/S", "RECEIVE-MBIT/S",
                            "RTT-MS", "SESSIONS", "MEMORY-MIB", "URL"}};
     for (const json& node : status["nodes"]) rows.push_back(FormatNode(node, status));
+    for (const json& node : status.value("workers", json::array()))
+      rows.push_back(FormatNode(node, status));
     PrintTable(rows);
     fmt::print("\nRelease {}.\n", SummarizeReleases(status).text);
     if (const json calibration = status.value("self_calibration", json()); !calibration.is_null()) {

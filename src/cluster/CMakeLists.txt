@@ -3,6 +3,7 @@ seqsplit_add_module(cluster DEPENDS seqsplit_base seqsplit_plan nlohmann_json::n
 add_subdirectory(gateway)
 add_subdirectory(scheduler)
 add_subdirectory(worker)
+add_subdirectory(worker_nodes)
 add_subdirectory(spans)
 add_subdirectory(heads)
 add_subdirectory(replication)

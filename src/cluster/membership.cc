@@ -311,7 +311,7 @@ void Membership::SelectScheduler() {
   // Each node ranks itself, so that all nodes that reach the same set make the same choice.
   const auto get_rank = [&](const NodeId& node) {
     const NodeView& view = view_.nodes.at(node);
-    const wire::NodeReport& report = node == view_.self ? report_ : peers_.at(node).report;
+    const wire::NodeReport& report = GetReport(node);
     return std::tuple(!view.is_reachable, !view.can_compute, view.is_draining,
                       !report.reaches_majority(), !report.is_well_connected(),
                       !view.stores_records);

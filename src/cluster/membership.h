@@ -110,6 +110,11 @@ class Membership {
   // The reference stays valid, and the view is updated in place.
   const ClusterView& GetView() const { return view_; }
 
+  // Returns the latest report of the member `node`, which can be this node.
+  const wire::NodeReport& GetReport(const NodeId& node) const {
+    return node == view_.self ? report_ : peers_.at(node).report;
+  }
+
   // Returns every member, including this node. The hash changes whenever the list does.
   std::vector<wire::Member> ListMembers() const;
   uint64_t GetMemberListHash() const { return member_list_hash_; }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "base/worker_id.h"
 #include "cluster/envelope_validation.h"
 #include "cluster/gateway/gateway.h"
 #include "cluster/gateway/request_log.h"
@@ -13,6 +14,8 @@
 #include "cluster/scheduler/scheduler.h"
 #include "cluster/view_json.h"
 #include "cluster/worker/worker.h"
+#include "cluster/worker_nodes/worker_registry.h"
+#include "cluster/worker_nodes/worker_relay.h"
 
 namespace seqsplit {
 
@@ -29,7 +32,7 @@ struct NodeCore::Components {
                      .has_seed = settings.has_seed},
                     std::move(snapshot)),
         session{core,
-                membership.GetView(),
+                directory.GetView(),
                 planner,
                 settings.default_deadline,
                 (settings.random_seed * 0x9e3779b97f4a7c15) >> 1,
@@ -40,6 +43,8 @@ struct NodeCore::Components {
         scheduler(session),
         worker(session),
         gateway(session, replication),
+        relay(session, membership, directory, worker,
+              std::bind_front(&Components::HandleSessionMessage, this)),
         cluster_settings(std::make_shared<ClusterSettings>(ClusterSettings{
             .deadline = settings.default_deadline,
             .accuracy_floor = planner.GetSettings().accuracy_floor,
@@ -52,6 +57,10 @@ struct NodeCore::Components {
     session.is_revoked = [this](const std::string& principal) {
       return replication.IsRevoked(principal);
     };
+    session.may_use_workers = [this](const wire::ResponseHeader& header) {
+      return !worker_restrictions.contains(header.principal()) &&
+             !worker_restrictions.contains(header.cache_scope());
+    };
     is_model_replaced = std::move(settings.is_model_replaced);
     ApplySettings(std::move(settings.initial_registry_entries));
     ApplyRegistry();
@@ -59,9 +68,12 @@ struct NodeCore::Components {
 
   void HandleInput(Tick) {
     membership.HandleTick();
+    directory.CopyMembers();
     replication.HandleTick();
+    relay.HandleTick(replication.HasLease());
     worker.HandleTick();
     membership.SetWorkerLoad(worker.GetLoad());
+    directory.CopyMembers();
     scheduler.HandleTick();
     gateway.HandleTick();
     request_log.EndOrphanedRequests(session.view);
@@ -74,15 +86,25 @@ struct NodeCore::Components {
       return session.AddLogEntry(LogEntry::Level::kError, "a message from node {} is dropped: {}",
                                  message.sender, status.error().message);
     }
+    if (IsWorkerId(message.sender)) {
+      return relay.HandleWorkerMessage(message.sender, std::move(message.envelope),
+                                       std::move(message.attachment));
+    }
     if (!replication.AdmitSender(message.sender, envelope)) return;
     if (envelope.follows_loss()) HandleInput(ConnectionReset{message.sender});
     if (envelope.body_case() == wire::Envelope::BODY_NOT_SET) return;
-    if (envelope.has_membership()) membership.HandleMessage(message.sender, envelope.membership());
+    if (envelope.has_membership()) {
+      membership.HandleMessage(message.sender, envelope.membership());
+      directory.CopyMembers();
+    }
     if (!session.view.nodes.contains(message.sender)) return;
     membership.NoteActivity(message.sender);
     if (envelope.has_replication())
       replication.HandleMessage(message.sender, envelope.replication());
-    if (envelope.has_session()) {
+    if (envelope.has_worker_list() || envelope.has_relay()) {
+      relay.HandleMemberMessage(message.sender, std::move(message.envelope),
+                                std::move(message.attachment));
+    } else if (envelope.has_session()) {
       HandleSessionMessage(message.sender, envelope.session(), std::move(message.attachment));
     }
   }
@@ -105,7 +127,8 @@ struct NodeCore::Components {
   }
 
   void HandleInput(const ConnectionReset& reset) {
-    replication.HandleConnectionReset(reset.peer);
+    if (!IsWorkerId(reset.peer)) replication.HandleConnectionReset(reset.peer);
+    relay.HandleConnectionReset(reset.peer);
     worker.HandleConnectionReset(reset.peer);
   }
 
@@ -135,9 +158,18 @@ struct NodeCore::Components {
     replication.CloseCall(closed.call_id);
   }
 
-  void HandleInput(ExecutorEvent event) { worker.HandleExecutorEvent(std::move(event)); }
+  void HandleInput(ExecutorEvent event) {
+    relay.HandleExecutorEvent(event);
+    worker.HandleExecutorEvent(std::move(event));
+  }
+
   void HandleInput(StoreEvent event) { replication.HandleStoreEvent(std::move(event)); }
-  void HandleInput(MembershipInput input) { membership.HandleInput(std::move(input)); }
+  void HandleInput(MembershipInput input) {
+    if (const auto* active = std::get_if<PeerActive>(&input)) relay.NoteActivity(active->peer);
+    membership.HandleInput(std::move(input));
+    directory.CopyMembers();
+  }
+
   void HandleInput(PeerIdentities identities) {
     replication.SetPeerIdentities(std::move(identities));
   }
@@ -162,8 +194,10 @@ struct NodeCore::Components {
     core.outbox.purged_principals = replication.TakeNewPurges();
     for (const wire::ContextErasure& erasure : erasures)
       core.outbox.erased_scopes.push_back({erasure.principal(), erasure.cache_scope()});
-    if (has_new_deletion || !erasures.empty() || !core.outbox.purged_principals.empty())
+    if (has_new_deletion || !erasures.empty() || !core.outbox.purged_principals.empty()) {
       worker.ApplyErasures(erasures);
+      relay.ApplyErasures(erasures);
+    }
   }
 
   // Passes replication's events on until handling them causes no more.
@@ -211,6 +245,11 @@ struct NodeCore::Components {
         is_model_replaced(std::bind_front(&Replication::ListRegistryEntries, &replication));
     for (const auto& [key, value] : replication.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
       membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
+    directory.CopyMembers();
+    worker_restrictions = ListActiveEntries(
+        replication.ListRegistryEntries(std::string(kWorkerRestrictionKeyPrefix)));
+    relay.SetExclusions(
+        ListActiveEntries(replication.ListRegistryEntries(std::string(kWorkerExclusionKeyPrefix))));
   }
 
   // The search runs again only when the memory of the computing nodes has changed.
@@ -231,6 +270,7 @@ struct NodeCore::Components {
                           view.IsReachable(view.scheduler) && !session.GetSelf().is_draining &&
                           !session.is_model_replaced && !has_disputed_defaults;
     nlohmann::json status = FormatViewJson(view);
+    directory.SeparateWorkers(status);
     status["is_ready"] = is_ready;
     if (has_disputed_defaults) status["model_error"] = kDisputedDefaultsMessage;
     status["model_hash"] = session.GetModel().model_hash;
@@ -252,12 +292,15 @@ struct NodeCore::Components {
   CoreContext core;
   Planner planner;
   Membership membership;
+  WorkerDirectory directory{core, membership};
   Replication replication;
   SessionContext session;
   RequestLog request_log;
   Scheduler scheduler;
   Worker worker;
   Gateway gateway;
+  WorkerRelay relay;
+  std::map<std::string, std::string> worker_restrictions;
   std::shared_ptr<const ClusterSettings> cluster_settings;
   std::function<bool(const RegistryReader&)> is_model_replaced;
   RegistryEntries applied_setting_entries;
@@ -278,11 +321,15 @@ Outbox NodeCore::HandleInput(CoreInput input, Instant now, int64_t unix_ms) {
   components_->UpdateAdmissions();
   components_->ApplyRegistry();
   components_->DispatchRecordEvents();
+  std::vector<OutgoingMessage> messages_to_workers = components_->relay.RouteOutgoingMessages();
   components_->replication.StampOutgoingMessages();
+  std::ranges::move(messages_to_workers, std::back_inserter(components_->core.outbox.messages));
   return std::exchange(components_->core.outbox, {});
 }
 
 const Membership& NodeCore::GetMembership() const { return components_->membership; }
+
+const ClusterView& NodeCore::GetComputeView() const { return components_->session.view; }
 
 bool NodeCore::IsAdmitted(const NodeId& node) const {
   return components_->replication.IsAdmitted(node);
@@ -296,6 +343,10 @@ KeyFingerprints NodeCore::ListUnrecordedKeys() const {
   return components_->replication.ListUnrecordedKeys();
 }
 
+const std::map<NodeId, std::string>& NodeCore::GetUnrecordedWorkerExclusions() const {
+  return components_->relay.GetUnrecordedExclusions();
+}
+
 const std::shared_ptr<const ClusterSettings>& NodeCore::GetSettings() const {
   return components_->cluster_settings;
 }
@@ -306,6 +357,8 @@ std::vector<std::pair<std::string, std::string>> NodeCore::ListRegistryEntries(
     const std::string& key_prefix) const {
   return components_->replication.ListRegistryEntries(key_prefix);
 }
+
+uint64_t NodeCore::GetRegistryRevision() const { return components_->applied_registry_revision; }
 
 int64_t NodeCore::GetClusterTimeMs() const { return components_->replication.GetClusterTimeMs(); }
 

@@ -73,11 +73,16 @@ class NodeCore {
   [[nodiscard]] Outbox HandleInput(CoreInput input, Instant now, int64_t unix_ms);
 
   const Membership& GetMembership() const;
+  // Unlike the view of GetMembership, it has the worker nodes.
+  const ClusterView& GetComputeView() const;
 
   // See PeerAdmission.
   bool IsAdmitted(const NodeId& node) const;
   const wire::MemberKeys& GetMemberKeys() const;
   KeyFingerprints ListUnrecordedKeys() const;
+
+  // See WorkerRelay.
+  const std::map<NodeId, std::string>& GetUnrecordedWorkerExclusions() const;
 
   // Each change of the settings gives a new pointer, and assigns a new value to the planner.
   const std::shared_ptr<const ClusterSettings>& GetSettings() const;
@@ -86,6 +91,8 @@ class NodeCore {
   // Returns the registry's entries as this node last learned them, with or without a lease.
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
+
+  uint64_t GetRegistryRevision() const;  // Increases with each change of the registry.
 
   // See ClusterClock.
   int64_t GetClusterTimeMs() const;

@@ -11,7 +11,7 @@ bool AreSamplingDefaultsDisputed(const ClusterView& view) {
   std::vector<uint64_t> hashes;                         // In the order of their lowest node IDs.
   std::map<uint64_t, std::pair<int, int>> node_counts;  // Reachable and unreachable.
   for (const auto& [node_id, node] : view.nodes) {
-    if (!node.can_compute) continue;
+    if (!node.can_compute || !node.parent.empty()) continue;
     auto& [reachable_count, unreachable_count] = node_counts[node.sampling_defaults_hash];
     ++(node.is_reachable ? reachable_count : unreachable_count);
     if (node.is_reachable && reachable_count == 1) hashes.push_back(node.sampling_defaults_hash);

@@ -38,6 +38,9 @@ struct SessionContext {
   std::function<bool(const std::string& principal)> is_revoked = [](const std::string&) {
     return false;
   };
+  // False if an admin keeps the header's person or group off worker nodes.
+  std::function<bool(const wire::ResponseHeader&)> may_use_workers =
+      [](const wire::ResponseHeader&) { return true; };
   bool is_model_replaced = false;  // See CoreSettings.
 
   Instant GetTime() const { return core.now; }
@@ -59,10 +62,10 @@ struct SessionContext {
     return *core.outbox.messages.back().envelope.mutable_session();
   }
 
-  // Queues `message` for every reachable node, this one included.
+  // Queues `message` for every reachable node but the worker nodes, this one included.
   void BroadcastMessage(const wire::SessionMessage& message) {
     for (const auto& [node, state] : view.nodes) {
-      if (state.is_reachable) AddMessage(node) = message;
+      if (state.is_reachable && state.parent.empty()) AddMessage(node) = message;
     }
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/write.hpp>
 
+#include "base/worker_id.h"
 #include "net/socket_options.h"
 
 namespace seqsplit {
@@ -18,8 +19,9 @@ constexpr size_t kMaxQueuedControlBytes = size_t{64} << 20;
 // Attachments are shared with the context cache, so this bounds delay more than memory.
 constexpr size_t kMaxQueuedDataBytes = size_t{4} << 30;
 constexpr milliseconds kMinRetryDelay(20);
-constexpr milliseconds kMaxRetryDelay(300);
 constexpr milliseconds kRejectedRetryDelay(2000);
+// Longer than a worker node's attempt to connect.
+constexpr milliseconds kAdoptionTimeout(5000);
 // After this long without traffic, the congestion control's estimate of the link is outdated.
 constexpr milliseconds kIdlePeriod(500);
 
@@ -50,6 +52,7 @@ void ChannelSender::Start(std::function<void()> on_state_change) {
 
 void ChannelSender::Stop() {
   is_stopped_ = true;
+  if (adopted_connection_) adopted_connection_->Close();
   Reconnect();
 }
 
@@ -62,6 +65,12 @@ void ChannelSender::Reconnect() {
   if (connection_) connection_->Close();
   DropQueue();
   wake_timer_.cancel();
+}
+
+void ChannelSender::AdoptConnection(std::shared_ptr<Connection> connection) {
+  if (const auto replaced = std::exchange(adopted_connection_, std::move(connection)))
+    replaced->Close();
+  is_connected_ ? Reconnect() : RetryNow();
 }
 
 void ChannelSender::Enqueue(Frame frame) {
@@ -134,7 +143,7 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
       } catch (const std::runtime_error& failure) {
         spdlog::debug("connection to node {}: {}", peer_, failure.what());
       }
-      connection_->Close();
+      if (connection_) connection_->Close();
     }
     DropQueue();
     if (std::exchange(is_connected_, false) && !is_stopped_) {
@@ -143,11 +152,11 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
       ReportEvent(PeerEvent::kReset);
     }
     co_await WaitOnTimer(wake_timer_, retry_delay);
-    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    retry_delay = state_.IncreaseRetryDelay(retry_delay);
   }
 }
 
-asio::awaitable<void> ChannelSender::Connect() {
+asio::awaitable<void> ChannelSender::DialPeer() {
   connection_ =
       std::make_shared<Connection>(asio::ip::tcp::socket(state_.executor), state_.credentials);
   wire::Hello hello;
@@ -155,6 +164,31 @@ asio::awaitable<void> ChannelSender::Connect() {
   hello.set_follows_loss(has_unreported_loss_);
   co_await connection_->Dial(address_, peer_, hello);
   if (connection_->IsOpen()) state_.on_authentication(connection_);
+}
+
+asio::awaitable<void> ChannelSender::WaitForAdoptedConnection() {
+  while (!is_stopped_) {
+    if (!adopted_connection_) {
+      const bool had_frames = !queue_.empty();
+      co_await WaitOnTimer(wake_timer_, kAdoptionTimeout);
+      if (had_frames && !adopted_connection_) DropQueue();
+      continue;
+    }
+    connection_ = std::exchange(adopted_connection_, nullptr);
+    if (!std::exchange(has_unreported_loss_, false) || channel_ == Channel::kProbe) co_return;
+    // The hellos have been exchanged, so only the end of the connection can report the loss.
+    connection_->Close();
+    ReportEvent(PeerEvent::kReset);
+  }
+  throw std::runtime_error("the channel was stopped");
+}
+
+asio::awaitable<void> ChannelSender::Connect() {
+  if (IsWorkerId(peer_)) {
+    co_await WaitForAdoptedConnection();
+  } else {
+    co_await DialPeer();
+  }
   if (!connection_->IsOpen()) throw std::runtime_error("closed during the handshake");
   source_host_ = connection_->GetStream().next_layer().local_endpoint().address().to_string();
   // The receiver sends nothing more, so the socket becomes readable only when it fails.

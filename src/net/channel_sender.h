@@ -31,12 +31,16 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   // Fails the current connection, which drops the queue.
   void Reconnect();
 
+  // Replaces the connection of a channel to a worker node with one that the worker has opened.
+  void AdoptConnection(std::shared_ptr<Connection> connection);
+
   void Enqueue(Frame frame);
   void CancelTransfer(uint64_t transfer_id);
   const std::string& GetAddress() const { return address_; }
   // Returns the local IP address of the latest connection.
   const std::string& GetSourceHost() const { return source_host_; }
   bool IsConnected() const { return is_connected_; }
+  bool IsUnused() const { return !is_connected_ && !adopted_connection_ && queue_.empty(); }
 
   // Returns the bytes that the peer has acknowledged since the previous call.
   int64_t TakeDeliveredByteCount();
@@ -49,6 +53,8 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
 
   asio::awaitable<void> MaintainConnection();
   asio::awaitable<void> Connect();
+  asio::awaitable<void> DialPeer();
+  asio::awaitable<void> WaitForAdoptedConnection();
   asio::awaitable<void> WriteFrames();
   asio::awaitable<void> WriteBytes(std::string_view bytes);
   Frame RemoveFrame(Queue::iterator position);
@@ -65,6 +71,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   std::function<void()> on_state_change_;
   asio::steady_timer wake_timer_;
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<Connection> adopted_connection_;  // Not yet in use.
   // The copies of a few long answers queue tens of thousands of frames.
   Queue queue_;
   std::map<uint64_t, int> frame_counts_;  // By transfer ID.

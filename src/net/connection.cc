@@ -7,6 +7,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/worker_id.h"
 #include "net/certificate.h"
 #include "net/socket_options.h"
 
@@ -153,7 +154,20 @@ PeerProof Connection::GetPeerProof() const {
                                      HasListedKey(trust.trusted_keys, peer_hello_.node_id())};
 }
 
+std::string Connection::FindWorkerRejection() const {
+  const auto& keys = credentials_.trust.enrolment_keys;
+  const auto key = keys.find(peer_hello_.enrolment_id());
+  if (!is_server_ || key == keys.end() || !HasPeerProof(peer_hello_.secret_proofs(), key->second))
+    return "the enrolment token is wrong, has expired or was revoked";
+  const std::string& worker = peer_hello_.node_id();
+  if (worker != BuildWorkerId(worker, peer_key_fingerprint_) ||
+      !IsNodeName(worker.substr(0, worker.find('@'))))
+    return "the worker ID is malformed, or does not match the node's key";
+  return FindProtocolMismatch();
+}
+
 std::string Connection::FindRejection() const {
+  if (IsWorkerId(peer_hello_.node_id())) return FindWorkerRejection();
   const PeerTrust& trust = credentials_.trust;
   const std::string& peer = peer_hello_.node_id();
   if (const uint64_t cluster_id = peer_hello_.cluster_id();
@@ -229,6 +243,11 @@ void Connection::AddIdentity(wire::Hello& hello) const {
   hello.set_peer_address(credentials_.advertised_address);
   hello.set_is_address_detected(credentials_.is_address_detected);
   hello.set_cluster_id(credentials_.trust.cluster_id);
+  hello.set_enrolment_id(credentials_.enrolment_id);
+  if (IsWorkerId(peer_hello_.node_id())) {
+    return hello.add_secret_proofs(
+        ComputeProof(credentials_.trust.enrolment_keys.at(peer_hello_.enrolment_id()), is_server_));
+  }
   for (const std::string& secret : credentials_.trust.secrets) {
     hello.add_secret_proofs(ComputeProof(secret, is_server_));
   }

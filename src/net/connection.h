@@ -36,6 +36,7 @@ struct Credentials {
   std::string advertised_address;
   bool is_address_detected = false;
   PeerTrust trust;
+  std::string enrolment_id;  // As in TransportSettings.
 };
 
 // Sets up `tls` for both roles. Certificates only carry keys: PeerTrust decides who is accepted.
@@ -79,6 +80,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool HasListedKey(const std::map<std::string, std::string>& keys, const std::string& peer) const;
   bool HasPeerProof(const google::protobuf::RepeatedPtrField<std::string>& proofs,
                     const std::string& secret) const;
+  std::string FindWorkerRejection() const;
   void AddSuccessorProofs(wire::Hello& hello) const;
   [[noreturn]] void ThrowRejection(const std::string& address, const std::string& peer) const;
   void AddIdentity(wire::Hello& hello) const;

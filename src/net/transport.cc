@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "base/worker_id.h"
 #include "net/channel_receiver.h"
 #include "net/channel_sender.h"
 #include "net/peer_beacon.h"
@@ -18,6 +19,8 @@ constexpr int kMaxPendingHandshakeCount = 256;
 constexpr std::chrono::milliseconds kSeedRetryDelay(250);
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
 constexpr std::chrono::seconds kBeaconInterval(2);
+constexpr std::chrono::milliseconds kMinReversedRetryDelay(20);
+constexpr std::chrono::seconds kWorkerSweepInterval(2);
 
 class TlsTransport final : public Transport {
  public:
@@ -29,6 +32,10 @@ class TlsTransport final : public Transport {
 
   Status Start(TransportSettings settings) {
     SEQSPLIT_RETURN_IF_ERROR(ConfigureTls(state_.credentials.tls, settings.private_key));
+    state_.credentials.node_id = std::move(settings.node_id);
+    state_.credentials.trust = std::move(settings.trust);
+    state_.credentials.enrolment_id = std::move(settings.enrolment_id);
+    if (IsWorker()) return {};
     try {
       const tcp::endpoint endpoint(asio::ip::make_address(settings.listen_address.host),
                                    settings.listen_address.port);
@@ -40,9 +47,8 @@ class TlsTransport final : public Transport {
     if (settings.advertised_address.port == 0) {
       settings.advertised_address.port = acceptor_.local_endpoint().port();
     }
-    state_.credentials.node_id = std::move(settings.node_id);
     state_.credentials.advertised_address = FormatHostPort(settings.advertised_address);
-    state_.credentials.trust = std::move(settings.trust);
+    SpawnCoroutine(state_.executor, RemoveUnusedWorkers());
     SpawnCoroutine(state_.executor, AcceptConnections());
     state_.credentials.is_address_detected = settings.is_address_detected;
     if (settings.is_address_detected) StartBeacon();
@@ -58,6 +64,7 @@ class TlsTransport final : public Transport {
     const auto [entry, is_new] = peers_.try_emplace(node);
     Peer& peer = entry->second;
     if (is_new) StartSenders(node, peer);
+    if (IsWorkerId(node)) return;
     // An address from a member list can be older than that of an open connection.
     if (!peer.IsConnected() && !peer.inbound[std::to_underlying(Channel::kControl)]) {
       peer.SetAddress(address);
@@ -68,7 +75,38 @@ class TlsTransport final : public Transport {
     SpawnCoroutine(state_.executor, IdentifySeed(address));
   }
 
+  void AddSource(const std::string& node, const std::string& address) override {
+    const auto [entry, is_new] = peers_.try_emplace(node);
+    if (!is_new) return;
+    entry->second.is_source = true;
+    StartSenders(node, entry->second);
+    entry->second.SetAddress(address);
+  }
+
+  void OpenDataChannels(const std::string& node) override {
+    const auto peer = peers_.find(node);
+    if (peer == peers_.end() || !IsWorker() || std::exchange(peer->second.has_data_channels, true))
+      return;
+    for (const Channel channel : kDataChannels) StartReversedChannel(node, peer->second, channel);
+    SynchronizeDataChannels(peer->second);
+  }
+
+  void RemovePeer(const std::string& node) override {
+    const auto entry = peers_.extract(node);
+    if (!entry) return;
+    for (const auto& sender : entry.mapped().senders) sender->Stop();
+    entry.mapped().CloseInboundConnections();
+  }
+
+  WorkerHandshake GetWorkerHandshake(const std::string& node) const override {
+    const auto peer = peers_.find(node);
+    if (peer == peers_.end() || !peer->second.latest_connection) return {};
+    const wire::Hello& hello = peer->second.latest_connection->GetPeerHello();
+    return {hello.enrolment_id(), hello.release()};
+  }
+
   void Send(const std::string& node, Channel channel, Frame frame) override {
+    if (IsWorkerId(node) && !peers_.contains(node)) AddPeer(node, {});
     const auto peer = peers_.find(node);
     if (peer != peers_.end()) peer->second.GetSender(channel).Enqueue(std::move(frame));
   }
@@ -115,7 +153,7 @@ class TlsTransport final : public Transport {
   std::vector<std::string> ListConnectedPeers() const override {
     std::vector<std::string> nodes;
     for (const auto& [node, peer] : peers_) {
-      if (peer.IsConnected()) nodes.push_back(node);
+      if (peer.IsConnected() && !IsWorkerId(node)) nodes.push_back(node);
     }
     return nodes;
   }
@@ -123,7 +161,8 @@ class TlsTransport final : public Transport {
   std::map<std::string, PeerProof> ListPeerProofs() const override {
     std::map<std::string, PeerProof> proofs;
     for (const auto& [node, peer] : peers_) {
-      if (peer.latest_connection) proofs[node] = peer.latest_connection->GetPeerProof();
+      if (peer.latest_connection && !IsWorkerId(node))
+        proofs[node] = peer.latest_connection->GetPeerProof();
     }
     return proofs;
   }
@@ -131,7 +170,8 @@ class TlsTransport final : public Transport {
   std::map<std::string, ProtocolOffer> ListProtocolOffers() const override {
     std::map<std::string, ProtocolOffer> offers;
     for (const auto& [node, peer] : peers_) {
-      if (peer.offer.max_version > 0) offers[node] = peer.offer;
+      if (peer.offer.max_version > 0 && (!IsWorkerId(node) || peer.WasRecentlyRejected()))
+        offers[node] = peer.offer;
     }
     return offers;
   }
@@ -146,12 +186,23 @@ class TlsTransport final : public Transport {
   std::set<std::string> ListSourceHosts() const override {
     std::set<std::string> hosts;
     for (const auto& [node, peer] : peers_) {
-      if (peer.IsConnected()) hosts.insert(peer.GetSender(Channel::kControl).GetSourceHost());
+      if (peer.IsConnected() && !IsWorkerId(node))
+        hosts.insert(peer.GetSender(Channel::kControl).GetSourceHost());
     }
     return hosts;
   }
 
-  std::map<std::string, PeerTraffic> GetTraffic() const override { return state_.traffic; }
+  std::map<std::string, PeerTraffic> GetTraffic() const override {
+    std::map<std::string, PeerTraffic> totals;
+    for (const auto& [node, traffic] : state_.traffic) {
+      PeerTraffic& total = totals[IsWorkerId(node) ? "@workers" : node];
+      for (size_t index = 0; index < kChannelCount; ++index) {
+        total.sent_bytes[index] += traffic.sent_bytes[index];
+        total.received_bytes[index] += traffic.received_bytes[index];
+      }
+    }
+    return totals;
+  }
 
   int64_t CountDeliveredBytes() override {
     for (const auto& [node, peer] : peers_) {
@@ -181,11 +232,26 @@ class TlsTransport final : public Transport {
       if (!IsConnected()) GetSender(Channel::kControl).RetryNow();
     }
 
+    bool WasRecentlyRejected() const {
+      return rejection_time > std::chrono::steady_clock::now() - std::chrono::minutes(1);
+    }
+
+    void CloseInboundConnections() const {
+      for (const auto& connection : inbound) {
+        if (connection) connection->Close();
+      }
+    }
+
     std::array<std::shared_ptr<ChannelSender>, kChannelCount> senders;
     std::array<std::shared_ptr<Connection>, kChannelCount> inbound;
     std::shared_ptr<Connection> latest_connection;  // Of any channel and direction.
     ProtocolOffer offer;
+    std::optional<std::chrono::steady_clock::time_point> rejection_time;  // For its `offer`.
+    bool has_data_channels = false;                                       // See OpenDataChannels.
+    bool is_source = false;                                               // See AddSource.
   };
+
+  bool IsWorker() const { return !state_.credentials.enrolment_id.empty(); }
 
   bool IsRemoved(const std::string& node) const {
     return state_.credentials.trust.removed_nodes.contains(node);
@@ -198,22 +264,32 @@ class TlsTransport final : public Transport {
     if (entry == peers_.end()) return;
     Peer& peer = entry->second;
     peer.offer = connection->GetPeerOffer();
+    peer.rejection_time.reset();
     const PeerProof proof = connection->GetPeerProof();
     const auto previous = std::exchange(peer.latest_connection, connection);
     if (previous && previous->GetPeerProof() == proof) return;
     if (previous && previous->GetPeerProof().key_fingerprint != proof.key_fingerprint) {
       for (const auto& sender : peer.senders) sender->Reconnect();
-      for (const auto& inbound : peer.inbound) {
-        if (inbound) inbound->Close();
-      }
+      peer.CloseInboundConnections();
     }
     state_.handlers.on_peer_event(node, PeerEvent::kAuthenticated);
   }
 
+  void RecordRejectedOffer(const Connection& connection) {
+    const std::string& node = connection.GetPeerHello().node_id();
+    if (IsWorkerId(node)) AddPeer(node, {});
+    const auto peer = peers_.find(node);
+    if (peer == peers_.end()) return;
+    peer->second.offer = connection.GetPeerOffer();
+    peer->second.rejection_time = std::chrono::steady_clock::now();
+  }
+
   // Only the control channel always has data in flight, so the others follow its state.
-  static void SynchronizeDataChannels(const Peer& peer) {
+  void SynchronizeDataChannels(const Peer& peer) const {
+    if (IsWorker() && !peer.IsConnected()) peer.CloseInboundConnections();
     for (const Channel channel : kDataChannels) {
-      peer.GetSender(channel).SetEnabled(peer.IsConnected());
+      peer.GetSender(channel).SetEnabled(peer.IsConnected() &&
+                                         (!IsWorker() || peer.has_data_channels));
     }
   }
 
@@ -222,16 +298,29 @@ class TlsTransport final : public Transport {
       peer.senders[index] =
           std::make_shared<ChannelSender>(state_, node, static_cast<Channel>(index));
     }
+    if (peer.is_source) {
+      StartReversedChannel(node, peer, Channel::kBulk);
+      return StartReversedChannel(node, peer, Channel::kBackground);
+    }
+    if (IsWorkerId(node)) {
+      for (const auto& sender : peer.senders) {
+        sender->SetEnabled(true);
+        sender->Start([] {});
+      }
+      return;
+    }
+    if (IsWorker()) StartReversedChannel(node, peer, Channel::kControl);
     peer.GetSender(Channel::kControl).SetEnabled(true);
-    peer.GetSender(Channel::kControl).Start([&peer] { SynchronizeDataChannels(peer); });
+    peer.GetSender(Channel::kControl).Start([this, &peer] { SynchronizeDataChannels(peer); });
     for (const Channel channel : kDataChannels) peer.GetSender(channel).Start([] {});
   }
 
   asio::awaitable<void> IdentifySeed(std::string address) {
-    while (true) {
+    for (std::chrono::milliseconds delay = kSeedRetryDelay;;
+         delay = state_.IncreaseRetryDelay(delay)) {
       const auto connection =
           std::make_shared<Connection>(tcp::socket(state_.executor), state_.credentials);
-      std::chrono::milliseconds retry_delay = kSeedRetryDelay;
+      std::chrono::milliseconds retry_delay = delay;
       try {
         co_await connection->Dial(address, {}, {});
         AddPeer(connection->GetPeerHello().node_id(), connection->GetPeerAddress());
@@ -239,7 +328,7 @@ class TlsTransport final : public Transport {
       } catch (const RejectionError& rejection) {
         state_.last_dial_rejection = rejection.what();
         state_.LogRejection(rejection.what());
-        retry_delay *= 8;
+        retry_delay = std::max(delay, 8 * kSeedRetryDelay);
       } catch (const std::runtime_error& failure) {
         spdlog::trace("seed {}: {}", address, failure.what());
       }
@@ -323,9 +412,7 @@ class TlsTransport final : public Transport {
       is_authenticated = connection->FindRejection().empty();
     } catch (const RejectionError& rejection) {
       state_.LogRejection(fmt::format("rejected a node at {}: {}", remote_host, rejection.what()));
-      const auto peer = peers_.find(connection->GetPeerHello().node_id());
-      if (peer != peers_.end() && rejection.what() == connection->FindProtocolMismatch())
-        peer->second.offer = connection->GetPeerOffer();
+      if (rejection.what() == connection->FindProtocolMismatch()) RecordRejectedOffer(*connection);
     } catch (const std::runtime_error& failure) {
       spdlog::debug("handshake with {}: {}", remote_host, failure.what());
     }
@@ -339,22 +426,83 @@ class TlsTransport final : public Transport {
     RecordAuthentication(connection);
     if (!peers_.contains(hello.node_id())) co_return;
 
+    if (!hello.is_reversed() || !IsWorkerId(hello.node_id())) {
+      co_await ReceiveChannel(connection, channel);
+      co_return;
+    }
+    ConfigureSendingSocket(connection->GetDescriptor(), channel);
+    ConfigureReceivingSocket(connection->GetDescriptor(), channel);  // For its keep-alive probes.
+    peers_.at(hello.node_id()).GetSender(channel).AdoptConnection(connection);
+  }
+
+  // Returns when `connection`, whose peer must be known, has ended.
+  asio::awaitable<void> ReceiveChannel(std::shared_ptr<Connection> connection, Channel channel) {
+    const std::string& node = connection->GetPeerHello().node_id();
+    const size_t index = std::to_underlying(channel);
     ConfigureReceivingSocket(connection->GetDescriptor(), channel);
-    const auto replaced =
-        std::exchange(peers_.at(hello.node_id()).inbound[hello.channel()], connection);
+    const auto replaced = std::exchange(peers_.at(node).inbound[index], connection);
     if (replaced) replaced->Close();
-    if (replaced || hello.follows_loss()) ReportReset(hello.node_id(), channel);
+    if (replaced || connection->GetPeerHello().follows_loss()) ReportReset(node, channel);
     try {
       co_await ReceiveFrames(state_, *connection, channel);
     } catch (const std::runtime_error& failure) {
-      spdlog::trace("channel {} from node {}: {}", hello.channel(), hello.node_id(),
-                    failure.what());
+      spdlog::trace("channel {} from node {}: {}", index, node, failure.what());
     }
     connection->Close();
-    const auto peer = peers_.find(hello.node_id());
-    if (peer != peers_.end() && peer->second.inbound[hello.channel()] == connection) {
-      peer->second.inbound[hello.channel()].reset();
-      ReportReset(hello.node_id(), channel);
+    const auto peer = peers_.find(node);
+    if (peer != peers_.end() && peer->second.inbound[index] == connection) {
+      peer->second.inbound[index].reset();
+      ReportReset(node, channel);
+    }
+  }
+
+  // On a worker node, keeps the connection open on which `node` sends `channel`. It ends with the
+  // Peer that owns `sender`.
+  asio::awaitable<void> MaintainReversedChannel(std::string node, Channel channel,
+                                                std::shared_ptr<ChannelSender> sender) {
+    const auto is_current = [&] {
+      return peers_.contains(node) && &peers_.at(node).GetSender(channel) == sender.get();
+    };
+    wire::Hello hello;
+    hello.set_channel(std::to_underlying(channel));
+    hello.set_is_reversed(true);
+    std::chrono::milliseconds retry_delay = kMinReversedRetryDelay;
+    while (is_current()) {
+      const auto previous_delay = std::exchange(retry_delay, kMinReversedRetryDelay);
+      if (peers_.at(node).is_source || peers_.at(node).IsConnected()) {
+        const auto connection =
+            std::make_shared<Connection>(tcp::socket(state_.executor), state_.credentials);
+        try {
+          co_await connection->Dial(sender->GetAddress(), node, hello);
+          if (is_current()) co_await ReceiveChannel(connection, channel);
+        } catch (const std::runtime_error& failure) {
+          spdlog::debug("reversed channel from node {}: {}", node, failure.what());
+          retry_delay = state_.IncreaseRetryDelay(previous_delay);
+          if (is_current() && peers_.at(node).is_source)
+            state_.handlers.on_peer_event(node, PeerEvent::kSourceUnreachable);
+        }
+        connection->Close();
+      }
+      co_await SleepFor(retry_delay);
+    }
+  }
+
+  void StartReversedChannel(const std::string& node, const Peer& peer, Channel channel) {
+    SpawnCoroutine(state_.executor, MaintainReversedChannel(
+                                        node, channel, peer.senders[std::to_underlying(channel)]));
+  }
+
+  asio::awaitable<void> RemoveUnusedWorkers() {
+    while (true) {
+      co_await SleepFor(kWorkerSweepInterval);
+      for (auto next = peers_.begin(); next != peers_.end();) {
+        const auto& [node, peer] = *next++;
+        if (IsWorkerId(node) && !peer.WasRecentlyRejected() &&
+            std::ranges::all_of(peer.senders, &ChannelSender::IsUnused) &&
+            std::ranges::all_of(peer.inbound, std::logical_not())) {
+          RemovePeer(node);
+        }
+      }
     }
   }
 

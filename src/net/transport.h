@@ -22,7 +22,8 @@ class io_context;  // NOLINT(readability-identifier-naming)
 
 namespace seqsplit {
 
-// Each channel to a peer is a TCP connection of its own, which the sender opens.
+// Each channel to a peer is a TCP connection of its own. The sender opens it, except that a worker
+// node opens those of both directions.
 enum class Channel : uint8_t {
   kControl,
   kBulk,
@@ -60,6 +61,7 @@ struct PeerTrust {
   std::map<uint64_t, std::vector<std::string>> predecessor_tokens;
   bool has_lease = false;                   // The secrets and keys are then those of a majority.
   uint32_t activated_protocol_version = 0;  // A peer with only earlier ones is rejected.
+  std::map<std::string, std::string> enrolment_keys;  // By ID. A worker node must prove one.
 
   bool operator==(const PeerTrust&) const = default;
 };
@@ -72,6 +74,12 @@ struct PeerProof {
   bool operator==(const PeerProof&) const = default;
 };
 
+// From the latest connection of a worker node.
+struct WorkerHandshake {
+  std::string enrolment_id;
+  std::string release;
+};
+
 struct TransportSettings {
   std::string node_id;
   HostPort listen_address;
@@ -81,6 +89,8 @@ struct TransportSettings {
   // The advertised host is one interface's address, which can change. Peers then dial the address
   // that this node's connections come from, and a PeerBeacon announces it to disconnected ones.
   bool is_address_detected = false;
+  // Set for a worker node, which listens on no address. `trust.secrets` is that enrolment's key.
+  std::string enrolment_id;
 };
 
 enum class PeerEvent : uint8_t {
@@ -95,6 +105,7 @@ enum class PeerEvent : uint8_t {
   kSuccessorProved,
   // The same for a replaced secret, which a removed machine knows too.
   kSuccessorClaimed,
+  kSourceUnreachable,  // A connection to a peer of AddSource could not be opened.
 };
 
 // Called on the event loop, never from inside a Transport method. They may call any method.
@@ -131,7 +142,19 @@ class Transport {
   // Adds whichever node listens on `address`, and retries until one has answered.
   virtual void AddSeed(const std::string& address) = 0;
 
-  // Queues `frame`. It is dropped if `peer` is unknown or removed.
+  // For a worker node: opens only the channels on which `peer` sends chunks to this node.
+  virtual void AddSource(const std::string& peer, const std::string& address) = 0;
+
+  // For a worker node, to which AddPeer gives only the control channel: opens the other channels.
+  virtual void OpenDataChannels(const std::string& peer) = 0;
+
+  // Closes the connections with `peer` and drops its frames, without an event.
+  virtual void RemovePeer(const std::string& peer) = 0;
+
+  virtual WorkerHandshake GetWorkerHandshake(const std::string& peer) const = 0;
+
+  // Queues `frame`. It is dropped if `peer` is unknown or removed. A frame for a worker node
+  // waits a few seconds for that node's connection.
   virtual void Send(const std::string& peer, Channel channel, Frame frame) = 0;
 
   // Drops the queued frames that have this ID. A frame that is being written is completed.
@@ -150,14 +173,17 @@ class Transport {
   // that their sockets' own minimum is outdated. An unknown `peer` is ignored.
   virtual void SetMinRoundTripTime(const std::string& peer, std::chrono::microseconds time) = 0;
 
+  // These two, like ListSourceHosts, omit worker nodes.
   virtual std::vector<std::string> ListConnectedPeers() const = 0;
   virtual std::map<std::string, PeerProof> ListPeerProofs() const = 0;
-  // Returns the latest offer of each peer, also of one that was rejected for it.
+  // Returns the latest offer of each peer, also of one that was rejected for it. A worker node is
+  // listed only if it was recently rejected.
   virtual std::map<std::string, ProtocolOffer> ListProtocolOffers() const = 0;
   // Returns the protocol version in which to send to `peer`: the lowest that both nodes offer.
   virtual uint32_t GetProtocolVersion(const std::string& peer) const = 0;
   // Returns the source addresses of the control connections to the peers.
   virtual std::set<std::string> ListSourceHosts() const = 0;
+  // All worker nodes are summed under the key "@workers".
   virtual std::map<std::string, PeerTraffic> GetTraffic() const = 0;
 
   // Return totals over all peers and channels but kControl. Delivered bytes are those that the

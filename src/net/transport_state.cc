@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/crypto.h"
+
 namespace seqsplit {
 namespace {
 
@@ -11,6 +13,8 @@ using std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kMaxBusyPeriod(60);
 constexpr std::chrono::milliseconds kMaxYieldTime(100);
+constexpr std::chrono::milliseconds kMaxRetryDelay(300);
+constexpr std::chrono::milliseconds kMaxWorkerRetryDelay(10'000);
 constexpr std::chrono::minutes kRejectionLogInterval(1);
 constexpr size_t kMaxLoggedRejectionCount = 32;
 
@@ -29,6 +33,13 @@ asio::awaitable<void> BackgroundGate::WaitForTurn() const {
   while (steady_clock::now() < std::min(busy_until_, deadline)) {
     co_await SleepFor(std::min(busy_until_, deadline) - steady_clock::now());
   }
+}
+
+std::chrono::milliseconds TransportState::IncreaseRetryDelay(
+    std::chrono::milliseconds delay) const {
+  if (credentials.enrolment_id.empty()) return std::min(2 * delay, kMaxRetryDelay);
+  const std::chrono::milliseconds limit = std::min(3 * delay, kMaxWorkerRetryDelay);
+  return limit - std::chrono::milliseconds(GenerateRandomNumber() % (limit.count() / 2));
 }
 
 void TransportState::LogRejection(const std::string& reason) {

@@ -37,6 +37,10 @@ class BackgroundGate {
 };
 
 struct TransportState {
+  // Returns the delay after another failed dial. Hundreds of worker nodes can be dialling one
+  // storage node, whose handshakes then time out, so their delays are longer and random.
+  std::chrono::milliseconds IncreaseRetryDelay(std::chrono::milliseconds delay) const;
+
   // Logs `reason` unless it was logged recently.
   void LogRejection(const std::string& reason);
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/posix_file.h"
 #include "model/hub_download.h"
 #include "net/certificate.h"
 #include "node/https_certificate.h"
@@ -17,6 +18,7 @@ namespace seqsplit {
 namespace {
 
 constexpr std::chrono::seconds kSeedTimeout(15);
+constexpr std::chrono::seconds kRejectionGracePeriod(3);
 constexpr std::chrono::milliseconds kSeedQueryPeriod(100);
 constexpr const char* kNodeKeyFileName = "node.key";
 
@@ -172,11 +174,68 @@ Status PrepareModel(const NodeSettings& settings, StateFile& state_file, NodeAss
   return LoadChosenModel(settings, model, assets);
 }
 
+// A member's files hold records or the cluster secret.
+Status CheckWorkerDirectory(const NodeSettings& settings, const wire::NodeState& state) {
+  const auto exists = [&](const char* name) { return PathExists(settings.data_directory / name); };
+  if (std::ranges::none_of(std::array{"records.db", "records.db-wal", "records.db-keys", "spans"},
+                           exists) &&
+      !state.has_member_keys()) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kConflict,
+      "{} has the files of a member, which a worker must not keep. Remove this node "
+      "from the cluster, erase the directory and the configuration file, and join again",
+      settings.data_directory.string());
+}
+
+// Returns the model of a storage node that accepts this worker node.
+Result<wire::ModelIdentity> WaitForModelOffer(PeerClient& client, const NodeSettings& settings) {
+  const auto deadline = std::chrono::steady_clock::now() + kSeedTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    const std::vector<PeerClient::Reply> replies = CollectModelOffers(client, {});
+    if (!replies.empty()) return replies.front().message.model_offer().identity();
+    // A storage node that has just started can lack the enrolment.
+    if (deadline - std::chrono::steady_clock::now() < kSeedTimeout - kRejectionGracePeriod)
+      SEQSPLIT_RETURN_IF_ERROR(client.CheckAdmission());
+  }
+  return MakeError(ErrorCode::kUnavailable, "no storage node answers at {}",
+                   fmt::join(settings.seed_addresses, ", "));
+}
+
+// A worker node always runs the cluster's model. Its configured model only saves the copy.
+Status PrepareWorkerModel(const NodeSettings& settings, StateFile& state_file, NodeAssets& assets) {
+  const wire::NodeState state = state_file.GetState();
+  SEQSPLIT_RETURN_IF_ERROR(CheckWorkerDirectory(settings, state));
+  SEQSPLIT_RETURN_IF_ERROR(
+      RunWithPeers(settings, state, assets.private_key, [&](PeerClient& client) -> Status {
+        Result<wire::ModelIdentity> identity = WaitForModelOffer(client, settings);
+        if (!identity) spdlog::warn("{}", identity.error().message);
+        while (!identity && identity.error().code == ErrorCode::kUnavailable)
+          identity = WaitForModelOffer(client, settings);
+        SEQSPLIT_RETURN_IF_ERROR(identity);
+        const bool is_unchanged = identity->model_hash() == state.model().model_hash();
+        const std::string& location = is_unchanged ? state.model_location() : settings.model;
+        if (!location.empty() && LoadChosenModel(settings, {*identity, location}, assets))
+          return {};
+        SEQSPLIT_ASSIGN_OR_RETURN(const LocatedModel model,
+                                  CopyModelFromPeers(client, settings, std::nullopt, {}));
+        return LoadChosenModel(settings, model, assets);
+      }));
+  SaveModelChoice(state_file, settings, assets.located_model);
+  DeleteUnusedModelCopies(settings, std::array{assets.located_model.location, settings.model});
+  return {};
+}
+
 }  // namespace
 
 Result<NodeAssets> PrepareNodeAssets(const NodeSettings& settings, StateFile& state_file) {
   NodeAssets assets;
   SEQSPLIT_ASSIGN_OR_RETURN(assets.private_key, LoadNodeKey(settings));
+  if (settings.IsWorker()) {
+    SEQSPLIT_RETURN_IF_ERROR(PrepareWorkerModel(settings, state_file, assets));
+    return assets;
+  }
   SEQSPLIT_RETURN_IF_ERROR(PrepareCertificate(settings, state_file.GetState(), assets.private_key));
   if (const Status status = CheckUrlIsPermitted(settings); !status) {
     // A member whose address has changed still computes and stores records.
@@ -226,6 +285,15 @@ Result<wire::MemberList> QuerySeed(const NodeSettings& settings) {
             fmt::join(settings.seed_addresses, ", "), FormatHostPort(settings.peer_address));
       }));
   return member_list;
+}
+
+Status CheckEnrolment(const NodeSettings& settings, const wire::NodeState& state) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckWorkerDirectory(settings, state));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string private_key, LoadNodeKey(settings));
+  return RunWithPeers(settings, {}, private_key, [&](PeerClient& client) -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(WaitForModelOffer(client, settings));
+    return {};
+  });
 }
 
 void ServeMemberList(PeerNetwork& network, const StateFile& state_file,

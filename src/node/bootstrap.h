@@ -31,6 +31,10 @@ Status CommitModelTrial(const NodeSettings& settings, StateFile& state_file);
 // accept each other, and with kUnavailable if no member admits this node within a few seconds.
 Result<wire::MemberList> QuerySeed(const NodeSettings& settings);
 
+// For a worker node with `state`. Fails as QuerySeed does, or with kConflict if the data directory
+// is that of a member.
+Status CheckEnrolment(const NodeSettings& settings, const wire::NodeState& state);
+
 // Answers other nodes' QuerySeed. `state_file` must outlive the network.
 void ServeMemberList(PeerNetwork& network, const StateFile& state_file,
                      std::function<bool(const NodeId&)> is_admitted);

@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <ctime>
 
 #include "cluster/predecessors.h"
+#include "cluster/worker_nodes/worker_registry.h"
 #include "node/administration.h"
+#include "node/core_io.h"
 #include "node/peers/protocol_activation.h"
 #include "node/storage/store_origin.h"
 
@@ -21,27 +22,9 @@ constexpr Duration kCutOffTimeout = std::chrono::milliseconds(500);
 // A removed machine can claim to be a successor, so that stops only a node without a majority.
 constexpr Duration kSuccessorClaimTimeout = std::chrono::seconds(10);
 
-// Unlike steady_clock, this clock runs while the machine is suspended, so leases expire.
-Instant ReadBootClock() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
-}
-
 int64_t ReadUnixMilliseconds() {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
   return duration_cast<std::chrono::milliseconds>(time).count();
-}
-
-void WriteLogEntry(const LogEntry& entry) {
-  constexpr std::array kLevels{spdlog::level::info, spdlog::level::warn, spdlog::level::err};
-  spdlog::log(kLevels[std::to_underlying(entry.level)], "{}", entry.text);
-}
-
-Channel GetChannel(Lane lane) {
-  constexpr std::array kChannels{Channel::kControl, Channel::kBulk, Channel::kBackground,
-                                 Channel::kRepair};
-  return kChannels[std::to_underlying(lane)];
 }
 
 }  // namespace
@@ -50,9 +33,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
                        std::unique_ptr<RecordStore> store, int64_t engine_reserve_bytes)
     : dependencies_(std::move(dependencies)),
       core_(std::move(core_settings),
-            dependencies_.settings.stores_records
-                ? LoadSnapshotAndCheckOrigin(*store, dependencies_.settings.data_directory)
-                : store->LoadSnapshot(),
+            LoadSnapshotAndCheckOrigin(*store, dependencies_.settings.data_directory),
             ReadBootClock()),
       last_lease_time_(ReadBootClock()),
       calls_([this](CoreInput input) { PostInput(std::move(input)); }),
@@ -72,13 +53,16 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
         ApplyPeerInput(MessageReceived{sender, std::move(*message.mutable_envelope()), attachment});
       });
   dependencies_.network.SubscribeToEvents(std::bind_front(&CoreDriver::HandlePeerEvent, this));
-  if (dependencies_.settings.stores_records) PostInput(SpanFileEvent(span_store_.FindFiles()));
+  dependencies_.network.SetWorkerEventHandler([this](const NodeId& worker, PeerEvent event) {
+    if (event == PeerEvent::kReset || event == PeerEvent::kActive) HandlePeerEvent(worker, event);
+  });
+  PostInput(SpanFileEvent(span_store_.FindFiles()));
 }
 
 void CoreDriver::ApplyInput(CoreInput input) {
   Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadUnixMilliseconds());
   if (core_.GetMembership().GetMemberListHash() != member_list_hash_ ||
-      core_.HasLease() != trust_.has_lease) {
+      core_.GetRegistryRevision() != registry_revision_ || core_.HasLease() != trust_.has_lease) {
     SynchronizeMembers();
   }
   for (ExecutorCommand& command : outbox.executor_commands) executor_.Submit(std::move(command));
@@ -133,6 +117,7 @@ void CoreDriver::ApplyPeerInput(CoreInput input) {
 
 void CoreDriver::SynchronizeMembers() {
   const Membership& membership = core_.GetMembership();
+  registry_revision_ = core_.GetRegistryRevision();
   const uint64_t hash = membership.GetMemberListHash();
   const bool has_new_members = std::exchange(member_list_hash_, hash) != hash;
   dependencies_.state_file.UpdateState(
@@ -141,12 +126,15 @@ void CoreDriver::SynchronizeMembers() {
   PeerTrust trust =
       BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
   trust.has_lease = core_.HasLease();
-  // Without a lease, a node without a store cannot tell whether its epoch is current.
-  if (trust.has_lease || dependencies_.settings.stores_records)
-    trust.reported_removals = ListCatalogRemovals(core_);
+  trust.reported_removals = ListCatalogRemovals(core_);
   trust.predecessor_tokens =
       ParsePredecessorTokens(core_.ListRegistryEntries(std::string(kPredecessorKeyPrefix)));
   trust.activated_protocol_version = ReadActivatedProtocolVersion(core_);
+  for (const auto& [id, enrolment] :
+       ParseEnrolments(core_.ListRegistryEntries(std::string(kEnrolmentKeyPrefix)))) {
+    if (enrolment.expiry_unix_ms() > ReadUnixMilliseconds())
+      trust.enrolment_keys[id] = enrolment.key();
+  }
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {
     transport.SetTrust(trust);
@@ -194,6 +182,8 @@ void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
       return ApplyPeerInput(MembershipInput(PeerRefused{peer}));
     case PeerEvent::kActive:
       return ApplyPeerInput(MembershipInput(PeerActive{peer}));
+    case PeerEvent::kSourceUnreachable:
+      return;
   }
 }
 
@@ -203,10 +193,7 @@ void CoreDriver::SendMessage(OutgoingMessage message) {
                               std::move(message.attachment)});
     return;
   }
-  wire::PeerMessage wrapper;
-  *wrapper.mutable_envelope() = std::move(message.envelope);
-  dependencies_.network.Send(message.destination, GetChannel(message.lane), wrapper,
-                             std::move(message.attachment), message.transfer_id, message.order);
+  SendCoreMessage(dependencies_.network, std::move(message));
 }
 
 }  // namespace seqsplit

@@ -64,6 +64,7 @@ class CoreDriver {
   const Dependencies dependencies_;
   NodeCore core_;
   uint64_t member_list_hash_ = 0;
+  uint64_t registry_revision_ = 0;
   PeerTrust trust_;                   // The transport's.
   std::set<NodeId> excluding_nodes_;  // As in PeerIdentities.
   Instant last_commit_capable_time_;

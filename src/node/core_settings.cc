@@ -84,7 +84,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   membership.node_id = settings.node_id;
   membership.machine_id = settings.machine_id;
   membership.incarnation = GenerateRandomNumber() | 1;
-  membership.stores_records = settings.stores_records;
+  membership.stores_records = !settings.IsWorker();
   membership.model_hash = core.planner.model.model_hash;
   membership.sampling_defaults_hash = HashSamplingDefaults(assets.model->tokenizer);
   membership.weights_digest = assets.model->weights.digest;
@@ -99,7 +99,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   };
   // A survey over loopback would measure the processors.
   if (settings.zones.empty() &&
-      !(settings.stores_records && IsLoopbackHost(settings.peer_address.host)) &&
+      !(!settings.IsWorker() && IsLoopbackHost(settings.peer_address.host)) &&
       std::ranges::none_of(settings.seed_addresses, is_local))
     topology.source = ZoneSource::kUnknown;
   membership.zones = EncodeZones(topology);

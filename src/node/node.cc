@@ -11,6 +11,7 @@
 
 #include "base/request_memory.h"
 #include "base/signals.h"
+#include "cluster/worker_nodes/worker_registry.h"
 #include "node/administration.h"
 #include "node/calibration/calibration_document_expiry.h"
 #include "node/calibration/probe_calibration.h"
@@ -65,16 +66,12 @@ constexpr milliseconds kMinDrainTime(300);
 constexpr std::chrono::seconds kMaxHandoverDelay(15);
 
 std::unexpected<Error> MakeSuccessorError(const NodeSettings& settings) {
-  const std::string directory = settings.data_directory.string();
-  const std::string merge_step = fmt::format(
-      "Its files are intact, and can have changes that the new cluster lacks: run `seqsplit merge "
-      "{}` with that cluster's --url and admin key. ",
-      directory);
   return MakeError(ErrorCode::kConflict,
-                   "node {} has stopped, because a restore has replaced its cluster. {}To use this "
-                   "machine again, move its data directory and configuration file away, and run "
-                   "the new join command",
-                   settings.node_id, settings.stores_records ? merge_step : "");
+                   "node {} has stopped, because a restore has replaced its cluster. Its files are "
+                   "intact, and can have changes that the new cluster lacks: run `seqsplit merge "
+                   "{}` with that cluster's --url and admin key. To use this machine again, move "
+                   "its data directory and configuration file away, and run the new join command",
+                   settings.node_id, settings.data_directory.string());
 }
 
 class RunningNode final : public Node {
@@ -89,16 +86,13 @@ class RunningNode final : public Node {
                               StateFile::Open(settings_.data_directory, settings_.node_id));
     if (state_file_->GetState().has_successor()) return MakeSuccessorError(settings_);
     SEQSPLIT_RETURN_IF_ERROR(FinishSetAside(settings_.data_directory));
-    if (!settings_.stores_records)
-      SEQSPLIT_RETURN_IF_ERROR(PrepareLendOnlyDirectory(settings_.data_directory));
     SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
     const wire::NodeState state = state_file_->GetState();
     const MemoryBudget memory_budget = ComputeMemoryBudget(settings_, *assets_.model);
     SEQSPLIT_ASSIGN_OR_RETURN(CoreSettings core_settings,
                               BuildCoreSettings(settings_, assets_, state, memory_budget));
     SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
-                              settings_.stores_records ? RecordStore::Open(settings_.data_directory)
-                                                       : RecordStore::OpenInMemory());
+                              RecordStore::Open(settings_.data_directory));
     const RecordStore& opened_store = *store;
     SEQSPLIT_ASSIGN_OR_RETURN(
         network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
@@ -189,6 +183,7 @@ class RunningNode final : public Node {
       for (const auto& [node, member] : driver_->GetView().nodes) {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
+      RecordWorkerExclusion();
       UpdateSelection();
       model_rollout_->UpdateRegistry(GetModelIdentity());
       document_expiry_->UpdateRegistry();
@@ -389,6 +384,15 @@ class RunningNode final : public Node {
     });
   }
 
+  void RecordWorkerExclusion() {
+    const auto& exclusions = driver_->GetCore().GetUnrecordedWorkerExclusions();
+    if (exclusions.empty() || std::exchange(is_recording_exclusion_, true)) return;
+    const auto& [worker, cause] = *exclusions.begin();
+    GetService().StartCall(
+        WriteRegistryCall{std::string(kWorkerExclusionKeyPrefix) + worker, cause},
+        [this](const ClientEvent&) { is_recording_exclusion_ = false; });
+  }
+
   void ApplyRejoinRequest() {
     const std::optional<RejoinRequest>& request = driver_->GetCore().GetRejoinRequest();
     if (!request || outcome_) return;
@@ -440,6 +444,7 @@ class RunningNode final : public Node {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
     fields["set_aside_stores"] = set_aside_monitor_->DescribeStores();
+    fields["peer_address"] = network_->GetTransport().GetAdvertisedAddress();
     fields["protocol"] = protocol_activation_->DescribeVersions();
     fields["needs_ca_key"] = !settings_.certificate_hosts.empty();
     fields["has_ca_key"] = certificates_->IsAuthorityHolder();
@@ -549,6 +554,7 @@ class RunningNode final : public Node {
   std::function<bool()> has_open_request_;
   bool is_saving_address_ = false;
   bool is_reporting_outcome_ = false;
+  bool is_recording_exclusion_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
   bool needs_store_retry_ = false;

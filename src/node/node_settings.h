@@ -17,14 +17,14 @@ struct NodeSettings {
   std::string node_id;
   std::string machine_id;
   std::filesystem::path data_directory;
-  bool stores_records = true;
 
   HostPort peer_listen_address;
   HostPort peer_address;
   bool is_peer_address_detected = false;  // It is an interface's address, which can change.
   std::vector<std::string> seed_addresses;
   std::vector<std::string> zones;  // See ParseZoneSetting. If it is empty, they are measured.
-  std::string secret;
+  std::string secret;              // The cluster secret, or a worker node's enrolment token.
+  std::string enrolment_id;        // Only of a worker node.
   std::string url;
   // The names for this node's certificate from the cluster CA, the URL's first. Empty if it needs
   // none.
@@ -42,6 +42,8 @@ struct NodeSettings {
 
   // The argument of EncodeSettings, as JSON text. The registry's settings take precedence.
   std::string initial_settings_json = "{}";
+
+  bool IsWorker() const { return !enrolment_id.empty(); }
 
   std::filesystem::path GetVocabularyDirectory() const {
     return data_directory / kVocabularyDirectoryName;

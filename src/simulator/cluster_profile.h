@@ -15,6 +15,7 @@ struct ClusterProfile {
   };
   std::string_view model_hash;
   std::vector<Node> nodes;
+  std::vector<Node> workers;  // All of them start switched on.
   int founder_index = 0;
   Balancing balancing = Balancing::kAuto;
   Timing timing;

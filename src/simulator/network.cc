@@ -27,18 +27,19 @@ int GetMessageKind(const wire::Envelope& envelope) {
 
 }  // namespace
 
-Network::Network(Environment& environment, int node_count, int attachment_scale,
+Network::Network(Environment& environment, int node_count, int worker_count, int attachment_scale,
                  InputHandler handler)
     : environment_(environment),
+      node_count_(node_count),
       attachment_scale_(attachment_scale),
       handler_(std::move(handler)),
-      hosts_(node_count) {
-  for (int node = 0; node < node_count; ++node) directions_.emplace_back(node_count);
+      hosts_(node_count + worker_count) {
+  while (directions_.size() < hosts_.size()) directions_.emplace_back(hosts_.size());
 }
 
 void Network::Send(int sender, OutgoingMessage message) {
   int receiver = 0;
-  while (GetNodeId(receiver) != message.destination) {
+  while (GetHostId(receiver) != message.destination) {
     if (++receiver == std::ssize(hosts_)) return;  // As the transport does for an unknown peer.
   }
   for (const SendObserver& observer : observers_) {
@@ -179,7 +180,7 @@ void Network::Deliver(Packet packet) {
     return;
   }
   handler_(packet.receiver,
-           MessageReceived{GetNodeId(packet.sender), std::move(packet.message.envelope),
+           MessageReceived{GetHostId(packet.sender), std::move(packet.message.envelope),
                            std::move(packet.message.attachment)});
 }
 
@@ -187,7 +188,8 @@ void Network::StartNode(int node) {
   hosts_[node].is_running = true;
   GetDirection(node, node).is_connected = true;
   for (int peer = 0; peer < std::ssize(hosts_); ++peer) {
-    if (peer != node && hosts_[peer].is_running) ScheduleConnection(node, peer);
+    if (peer != node && hosts_[peer].is_running && std::min(node, peer) < node_count_)
+      ScheduleConnection(node, peer);
   }
 }
 
@@ -200,7 +202,7 @@ void Network::StopNode(int node, bool is_silent) {
     if (!is_noticed) continue;
     const Duration delay = environment_.DrawLatency(1ms, 50ms, RandomPurpose::kRefusal, node, peer);
     environment_.Schedule(delay, [this, node, peer] {
-      if (!hosts_[node].is_running) handler_(peer, MembershipInput(PeerRefused{GetNodeId(node)}));
+      if (!hosts_[node].is_running) handler_(peer, MembershipInput(PeerRefused{GetHostId(node)}));
     });
   }
 }
@@ -235,8 +237,8 @@ void Network::ScheduleConnection(int first, int second) {
     }
     forward.is_connected = backward.is_connected = true;
     for (const auto& [node, peer] : {std::pair(first, second), std::pair(second, first)}) {
-      handler_(node, ConnectionReset{GetNodeId(peer)});
-      handler_(node, MembershipInput(PeerConnected{GetNodeId(peer)}));
+      handler_(node, ConnectionReset{GetHostId(peer)});
+      if (peer < node_count_) handler_(node, MembershipInput(PeerConnected{GetNodeId(peer)}));
     }
   });
 }

@@ -31,7 +31,14 @@ class Network {
   using SendObserver = std::function<void(int sender, int receiver, const wire::SessionMessage&)>;
 
   // An attachment takes the time of `attachment_scale` times its size.
-  Network(Environment& environment, int node_count, int attachment_scale, InputHandler handler);
+  // The hosts from `node_count` on are worker nodes, which do not connect to each other.
+  Network(Environment& environment, int node_count, int worker_count, int attachment_scale,
+          InputHandler handler);
+
+  NodeId GetHostId(int host) const { return GetNodeId(host) + (host < node_count_ ? "" : "@w"); }
+  bool IsBlocked(int sender, const NodeId& receiver) const {
+    return directions_[sender][std::stoi(receiver.substr(1))].block_count > 0;
+  }
 
   // `observer` gets each session message when its sender queues it, even if it is then lost.
   void AddSendObserver(SendObserver observer) { observers_.push_back(std::move(observer)); }
@@ -101,6 +108,7 @@ class Network {
   void CountMessage(const wire::Envelope& envelope);
 
   Environment& environment_;
+  int node_count_;
   int attachment_scale_;
   InputHandler handler_;
   std::vector<SendObserver> observers_;

@@ -21,7 +21,8 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
     : environment_(environment),
       profile_(std::move(profile)),
       nodes_(profile_.nodes.size()),
-      network_(environment, CountNodes(), GetChunkScale(profile_.model_hash),
+      network_(environment, CountNodes(), static_cast<int>(profile_.workers.size()),
+               GetChunkScale(profile_.model_hash),
                [this](int index, CoreInput input) { PostInput(index, std::move(input)); }) {
   for (int index = 0; index < CountNodes(); ++index) {
     nodes_[index].hardware = profile_.nodes[index].hardware;
@@ -34,10 +35,16 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
   founder.disk->SaveState(BuildFounderState(GetNodeId(profile_.founder_index),
                                             founder.hardware.machine_id, /*random_id=*/1));
   for (int index = 0; index < CountNodes() - 1; ++index) Start(index);
+  for (const auto& [hardware, link] : profile_.workers) {
+    const int index = CountNodes() + static_cast<int>(workers_.size());
+    network_.SetLink(index, link);
+    CoreSettings settings = BuildSettings(index, {.hardware = hardware, .ordinary_link = link}, 0);
+    workers_.emplace_back(environment_, network_, index, hardware, std::move(settings)).Start();
+  }
 }
 
-CoreSettings SimulatedCluster::BuildSettings(int index, uint64_t random_seed) {
-  const SimulatedNode& node = nodes_[index];
+CoreSettings SimulatedCluster::BuildSettings(int index, const SimulatedNode& node,
+                                             uint64_t random_seed) {
   CoreSettings settings{.planner = GetFakeModel(profile_.model_hash), .random_seed = random_seed};
   settings.balancing = profile_.balancing;
   settings.timing = profile_.timing;
@@ -82,7 +89,7 @@ void SimulatedCluster::Start(int index) {
       CheckRelease(index, *event.summary);
     HandleInput(index, std::move(event));
   });
-  node.core = std::make_unique<NodeCore>(BuildSettings(index, stream.DrawBits()),
+  node.core = std::make_unique<NodeCore>(BuildSettings(index, node, stream.DrawBits()),
                                          std::move(snapshot), GetMonotonicTime(index));
   network_.StartNode(index);
   if (node.hardware.stores_records) {
@@ -137,6 +144,7 @@ void SimulatedCluster::RestoreDisk(int index, std::unique_ptr<FakeDisk> backup,
 }
 
 void SimulatedCluster::PostInput(int index, CoreInput input) {
+  if (index >= CountNodes()) return workers_[index - CountNodes()].PostInput(std::move(input));
   Process* process = nodes_[index].process.get();
   if (process == nullptr) return;
   if (!process->IsPaused()) {

@@ -12,6 +12,7 @@
 #include "simulator/fake_disk.h"
 #include "simulator/fake_executor.h"
 #include "simulator/network.h"
+#include "simulator/simulated_worker.h"
 
 namespace seqsplit::simulator {
 
@@ -93,6 +94,8 @@ class SimulatedCluster {
   int CountNodes() const { return static_cast<int>(nodes_.size()); }
   SimulatedNode& GetNode(int index) { return nodes_[index]; }
   const SimulatedNode& GetNode(int index) const { return nodes_[index]; }
+  // Their hosts in the network follow those of the nodes.
+  std::deque<SimulatedWorker>& GetWorkers() { return workers_; }
   int64_t GetUnixMs(int index) const;
   Network& GetNetwork() { return network_; }
   const Network& GetNetwork() const { return network_; }
@@ -103,7 +106,7 @@ class SimulatedCluster {
     CallHandler handler;
   };
 
-  CoreSettings BuildSettings(int index, uint64_t random_seed);
+  CoreSettings BuildSettings(int index, const SimulatedNode& node, uint64_t random_seed);
   Instant GetMonotonicTime(int index) const;
   void RunTick(int index);
   void ApplyRejoinRequest(int index);
@@ -115,6 +118,7 @@ class SimulatedCluster {
   ClusterProfile profile_;
   std::deque<SimulatedNode> nodes_;
   Network network_;
+  std::deque<SimulatedWorker> workers_;
   CatalogChecker catalog_checker_{environment_};
   std::map<CallId, OpenCall> calls_;
   CallId last_call_id_ = 0;

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -97,11 +98,12 @@ def test_request_waits_past_its_deadline_for_its_first_commit(start_cluster):
 
 def test_response_continues_while_all_its_holders_are_drained(start_cluster):
     cluster = start_cluster(node_count=2, model=SLOW_MODEL)
-    laptop = cluster.describe_new_node("laptop", "--lend-only")
+    laptop = cluster.describe_new_node("laptop")
     cluster.start_node(laptop)
     for holder in cluster.nodes[:2]:
         cluster.run_command("drain", holder.id)
     laptop.request_json("/v1/responses", BODY)
     laptop.stop()
+    shutil.rmtree(laptop.data_dir)
     cluster.start_node(laptop)
     wait_until(lambda: laptop.get_members()[laptop.id]["generating_session_count"] > 0)

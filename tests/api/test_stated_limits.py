@@ -10,6 +10,7 @@ from local_cluster import run_seqsplit, wait_until
 from records import test_span_files as span_files
 from records.test_majority import create_key, get_storage_status, revoke_key, run_only
 from records.test_storage_faults import get_database_files
+from worker_support import start_worker
 
 ROW_BYTE_COUNT = 272  # Of span_files.MODEL.
 
@@ -134,11 +135,11 @@ def test_lease_expires_while_its_node_is_suspended(start_cluster):
     assert get_key_status(suspended, key) in (401, 503)
 
 
-def test_lend_only_node_stores_no_span_and_no_calibration_text(start_cluster):
+def test_worker_stores_no_span_and_no_calibration_text(start_cluster):
     """The storage nodes erase that text when the setting changes."""
     cluster = start_cluster(model=span_files.MODEL, node_count=2)
-    laptop = cluster.describe_new_node("laptop", "--lend-only")
-    cluster.start_node(laptop)
+    laptop = start_worker(cluster, "laptop")
+    gateway = cluster.nodes[0]
 
     def list_nodes_with_text():
         return [
@@ -148,18 +149,17 @@ def test_lend_only_node_stores_no_span_and_no_calibration_text(start_cluster):
         ]
 
     documents = [f"Confidential clause {index}. " * 100 for index in range(3)]
-    laptop.request_json("/v1/admin/settings", {"calibration": {"documents": documents}})
+    gateway.request_json("/v1/admin/settings", {"calibration": {"documents": documents}})
     assert list_nodes_with_text() == cluster.nodes
-    laptop.request_json("/v1/admin/settings", {"calibration": "none"})
+    gateway.request_json("/v1/admin/settings", {"calibration": "none"})
     wait_until(lambda: not list_nodes_with_text())
 
-    cluster.run_command("drain", "node1")
     body = build_chat_body(span_files.PROMPT, span_files.LONG_TOKEN_COUNT, stream=True)
-    with laptop.open_url(CHAT_PATH, body) as stream:
+    with gateway.open_url(CHAT_PATH, body) as stream:
         span_files.skip_events(read_events(stream), 200)
         wait_until(lambda: len(span_files.list_span_files(cluster.nodes)) > 4, 120)
     names = {path.name for path in Path(laptop.data_dir).iterdir()}
-    assert names <= {"encoder", "node.key", "state", "vocabularies"}
+    assert names == {"node.key", "state"}
 
 
 def test_span_file_has_no_rows_of_an_unstored_request_with_the_same_prefix(start_cluster):

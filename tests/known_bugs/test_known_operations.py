@@ -17,7 +17,7 @@ def test_node_is_admitted_after_a_removal_between_its_join_and_its_start(create_
         return run_seqsplit("status", *founder.config, check=False).stdout.count(" up ")
 
     founder.start_node()
-    run_seqsplit("join", address, secret, *removed.flags, "--lend-only", "--node-id", "removed")
+    run_seqsplit("join", address, secret, *removed.flags, "--node-id", "removed")
     removed.start_node()
     wait_until(lambda: count_running_nodes() == 2)
     run_seqsplit("join", address, secret, *joiner.flags)

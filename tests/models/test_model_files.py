@@ -264,33 +264,6 @@ def test_restored_source_copies_the_model_from_its_peers(start_cluster, tmp_path
     assert_every_node_runs_the_model(cluster)
 
 
-def test_restarted_lend_only_node_and_restored_nodes_agree_on_the_model(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
-    storage_nodes = list(cluster.nodes)
-    laptop = cluster.describe_new_node("laptop", "--lend-only")
-    cluster.start_node(laptop)
-    for node in storage_nodes:
-        node.stop()
-        shutil.copytree(node.data_dir, tmp_path / node.id)
-        cluster.start_node(node)
-    nodes = [*storage_nodes, laptop]
-    wait_until(lambda: all(node.is_ready() for node in nodes))
-    model = "random:tiny,seed=2"
-    cluster.run_command("set-model", model)
-
-    for node in nodes:
-        node.stop()
-    for node in storage_nodes:
-        shutil.rmtree(node.data_dir)
-        shutil.copytree(tmp_path / node.id, node.data_dir)
-        cluster.start_node(node, wait_until_ready=False)
-    wait_until(lambda: all(node.is_ready() for node in storage_nodes))
-    assert get_model(storage_nodes[0]) != model
-    cluster.start_node(laptop, wait_until_ready=False)
-    wait_until(lambda: all(node.is_ready() and get_model(node) == model for node in nodes), 60)
-    assert {node.complete_chat()["model"] for node in nodes} == {model}
-
-
 def test_node_that_missed_a_change_gives_no_answer_of_the_old_model(start_cluster, tmp_path):
     cluster = start_cluster()
     late_node = cluster.nodes[2]

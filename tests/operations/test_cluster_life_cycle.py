@@ -54,7 +54,7 @@ def test_streams_survive_the_life_cycle_of_a_cluster(start_cluster):
         try:
             for reader in readers:
                 reader.wait_for_more_tokens()
-            joiner = cluster.describe_new_node("joiner", "--lend-only")
+            joiner = cluster.describe_new_node("joiner")
             processes = {"joiner": cluster.start_node(joiner)}
             nodes["joiner"] = joiner
             drained = wait_until(lambda: find_owner(readers[0]))

@@ -15,6 +15,7 @@ from records.test_majority import (
     wait_for_refusal,
 )
 from records.test_record_safety import create_records, list_record_ids, wait_until_restored
+from worker_support import start_worker, wait_for_worker
 
 from operations.test_peer_trust import join_node, read_secret, remove_node
 
@@ -47,8 +48,7 @@ def wait_for_rejection(node, key):
 
 def test_all_directories_move_at_once_and_a_returning_original_is_set_aside(start_cluster):
     cluster = start_cluster(node_count=4)
-    laptop = cluster.describe_new_node("laptop", "--lend-only")
-    cluster.start_node(laptop)
+    start_worker(cluster, "laptop")
     response_ids = create_records(cluster.nodes, 4)
     run_only(cluster, [])
     for node in cluster.nodes:
@@ -56,8 +56,9 @@ def test_all_directories_move_at_once_and_a_returning_original_is_set_aside(star
         switch_to_copy(node)
     run_only(cluster, cluster.nodes)
     wait_until_restored(cluster.nodes)
-    wait_until(lambda: laptop.is_ready() and get_storage_status(laptop)["epoch"] > 0)
-    assert list_record_ids(laptop) == response_ids
+    wait_for_worker(cluster.nodes, "laptop")
+    assert get_storage_status(cluster.nodes[0])["epoch"] > 0
+    assert list_record_ids(cluster.nodes[0]) == response_ids
     assert "aside" not in cluster.run_command("doctor").stdout
 
     node = cluster.nodes[1]

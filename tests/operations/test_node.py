@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from local_cluster import LocalCluster, reserve_port, run_seqsplit, wait_until
 from seqsplit_client import Client
+from worker_support import create_enrolment, list_usable_workers
 
 
 def list_reachable(node):
@@ -105,7 +106,7 @@ def test_invalid_configuration_names_the_cause(text, expected_message, tmp_path)
 def test_configuration_saved_on_windows_with_a_flag_on_top(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     node = cluster.describe_new_node("configured")
-    secret = (cluster.directory / "secret").read_text()
+    secret = create_enrolment(cluster)["token"] + "\n"
     (tmp_path / "secret.txt").write_text(secret, encoding="utf-8-sig", newline="\r\n")
     text = f"""node_id = "configured"
         data_dir = "configured-data"
@@ -117,8 +118,8 @@ def test_configuration_saved_on_windows_with_a_flag_on_top(start_cluster, tmp_pa
         threads = 3"""
     (tmp_path / "node.toml").write_text(text, encoding="utf-8-sig", newline="\r\n")
     node.command = [*node.command[:2], "--config", tmp_path / "node.toml", "--threads", 1]
-    cluster.start_node(node)
-    member = node.get_members()["configured"]
+    cluster.start_node(node, wait_until_ready=False)
+    member = wait_until(lambda: list_usable_workers(cluster.nodes[0]).get("configured"), 120)
     assert (member["thread_count"], member["stores_records"]) == (1, False)
     assert (tmp_path / "configured-data").is_dir()
 
@@ -207,25 +208,6 @@ def test_up_survives_a_hangup_under_nohup(tmp_path):
         supervisor.send_signal(signal.SIGTERM)
         assert supervisor.wait(60) == 0
     assert "Stopping the nodes on SIGTERM" in cluster.log_path.read_text()
-
-
-def test_node_with_records_cannot_become_lend_only(start_cluster):
-    node = start_cluster(node_count=2).nodes[0]
-    node.stop()
-    assert "has records.db" in run_seqsplit(*node.command[1:], "--lend-only", check=False).stderr
-
-
-def test_lend_only_node_keeps_no_record_on_disk(start_cluster):
-    cluster = start_cluster(node_count=2)
-    laptop = cluster.describe_new_node("laptop", "--lend-only")
-    cluster.start_node(laptop)
-    cluster.verify_response(laptop.complete_chat("confidential " * 300)["id"])
-    laptop.stop(signal.SIGTERM)
-    files = [path for path in Path(laptop.data_dir).rglob("*") if path.is_file()]
-    # The model's vocabulary is the same for every document.
-    sizes = {path.name: path.stat().st_size for path in files if path.parent.name != "vocabularies"}
-    assert sorted(sizes) == ["node.key", "state"]
-    assert sum(sizes.values()) < 1000
 
 
 def test_idle_node_reports_that_other_programs_take_its_cpu(start_cluster):

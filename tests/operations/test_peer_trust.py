@@ -5,7 +5,6 @@ src/node/peers/peer_trust_test.cc has the random sequences.
 
 import resource
 import shutil
-import signal
 import time
 from pathlib import Path
 
@@ -158,32 +157,6 @@ def test_copied_data_directory_catches_up(start_cluster, tmp_path, erases_direct
     cluster.start_node(informed)
     wait_until(restored.is_ready)
     restored.request_json("/v1/me", expected_status=401, api_key=key["api_key"])
-
-
-def test_suspended_laptop_undoes_no_change_of_copied_directories(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
-    first = cluster.nodes[0]
-    laptop = cluster.describe_new_node("laptop", "--model", cluster.model, "--lend-only")
-    key_id = create_key(first)["id"]
-    run_only(cluster, [])
-    for node in cluster.nodes:
-        shutil.copytree(node.data_dir, tmp_path / node.id)
-    run_only(cluster, cluster.nodes)
-    cluster.start_node(laptop)
-    lost_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
-    laptop.send_signal(signal.SIGSTOP)
-
-    run_only(cluster, [])
-    for node in cluster.nodes:
-        shutil.copytree(tmp_path / node.id, node.data_dir, dirs_exist_ok=True)
-    run_only(cluster, cluster.nodes)
-    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
-    new_key = cluster.run_command("keys", "rotate", key_id).stdout.strip()
-    laptop.send_signal(signal.SIGCONT)
-    wait_until(lambda: laptop.get_members() and all(node.is_ready() for node in cluster.nodes))
-    for node in (laptop, first):
-        wait_until(lambda node=node: node.open_url("/v1/me", api_key=new_key).status == 200)
-        node.request_json("/v1/me", expected_status=401, api_key=lost_key)
 
 
 def test_upgrade_makes_the_node_without_a_seed_the_founder(start_cluster, tmp_path):

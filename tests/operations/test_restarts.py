@@ -143,10 +143,10 @@ def test_removed_machine_joins_again_as_its_error_says(create_machine):
     first.processes[2].wait()
     join = parse_join_arguments(run_seqsplit("join-command", *first.config).stdout)
     shutil.rmtree(third.directory / "data")
-    error = run_seqsplit(*join, *third.flags, "--lend-only", check=False).stderr
+    error = run_seqsplit(*join, *third.flags, check=False).stderr
     assert "erase its data directory and configuration file" in error
     shutil.rmtree(third.directory)
-    run_seqsplit(*join, *third.flags, "--lend-only")
+    run_seqsplit(*join, *third.flags)
 
 
 def test_up_keeps_the_clusters_model_despite_another_option(tmp_path):

@@ -14,6 +14,7 @@ from loadgen.verification import verify_records
 from local_cluster import BINARY_PATH, wait_until
 from patched_build import ROOT_DIRECTORY, compile_patched_copy, link_program
 from seqsplit_client import Client
+from worker_support import list_usable_workers, start_worker, wait_for_worker
 
 VERSION_SOURCE = (ROOT_DIRECTORY / "src/net/protocol_version.cc").read_text()
 VERSION = int(re.search(r"kMaxProtocolVersion = (\d+)", VERSION_SOURCE)[1])
@@ -131,8 +132,7 @@ def test_six_nodes_are_upgraded_in_turn_under_25_streams(start_cluster, next_bin
 def test_activation_awaits_storage_nodes_and_rejects_old_nodes(start_cluster, next_binary_path):
     cluster = start_cluster()
     first, second, third = cluster.nodes
-    laptop = cluster.describe_new_node("laptop", "--lend-only")
-    cluster.start_node(laptop)
+    laptop = start_worker(cluster, "laptop")
     third.stop()
     for node in (first, second):
         install_binary(cluster, node, next_binary_path)
@@ -145,12 +145,15 @@ def test_activation_awaits_storage_nodes_and_rejects_old_nodes(start_cluster, ne
     for node in (third, second):
         install_binary(cluster, node, next_binary_path)
     wait_for_activation(cluster.nodes)
-    remedy = f"upgrade laptop to seqsplit {NEXT_RELEASE}"
+    remedy = rf"upgrade laptop@\w+ to seqsplit {NEXT_RELEASE}"
     wait_until(lambda: re.search(rf"\[laptop\].*{remedy}", cluster.log_path.read_text()))
-    wait_until(lambda: not first.get_members()["laptop"]["is_reachable"])
-    assert "until they are upgraded: laptop" in cluster.run_command("doctor").stdout
-    install_binary(cluster, laptop, next_binary_path)
-    laptop.complete_chat()
+    wait_until(lambda: not list_usable_workers(first))
+    wait_until(lambda: "until they are upgraded: laptop" in cluster.run_command("doctor").stdout)
+    laptop.stop()
+    laptop.command[0] = next_binary_path
+    cluster.start_node(laptop, wait_until_ready=False)
+    wait_for_worker(cluster.nodes, "laptop")
+    first.complete_chat()
     summary = f"Release {NEXT_RELEASE}, peer protocol {VERSION + 1}."
     wait_until(lambda: summary in cluster.run_command("status").stdout)
 

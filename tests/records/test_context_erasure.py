@@ -237,7 +237,7 @@ def test_request_that_waits_for_the_encoder_keeps_no_embedding_of_a_deleted_reco
 
 def test_gateway_without_a_copy_resumes_no_stream_of_a_deleted_conversation(start_cluster):
     cluster = start_cluster()
-    laptop = cluster.describe_new_node("laptop", "--lend-only", "--model", cluster.model)
+    laptop = cluster.describe_new_node("laptop", "--model", cluster.model)
     cluster.start_node(laptop)
     for index in range(20):
         body = build_chat_body("Hello", 20_000, stream=True, metadata={"conversation": str(index)})

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, build_chat_body, read_events
-from local_cluster import run_seqsplit, wait_until
+from local_cluster import wait_until
 
 # Few bytes of keys and values for much computation, so that a long answer is worth saving.
 MODEL = "random:tiny,layers=2,hidden=512,feed_forward=16384,heads=1,kv_heads=1"
@@ -77,18 +77,6 @@ def test_deletion_of_an_early_turn_erases_the_files_of_a_later_one(start_cluster
     assert list_span_files(cluster.nodes)
     cluster.nodes[0].request_json(f"/v1/records/{response_id}", method="DELETE")
     wait_until(lambda: not list_span_files(cluster.nodes), 10)
-
-
-def test_node_that_becomes_lend_only_erases_its_files_but_no_record(start_cluster):
-    cluster = start_cluster(model=MODEL)
-    kill_all_nodes_during_an_answer(cluster)
-    node = next(node for node in cluster.nodes if list_span_files([node]))
-    node.command.append("--lend-only")
-    for name in ("records.db", "records.db-wal", "records.db-keys"):
-        assert f"has {name}." in run_seqsplit(*node.command[1:], check=False).stderr
-        Path(node.data_dir, name).unlink()
-    cluster.start_node(node, wait_until_ready=False)
-    wait_until(lambda: not list_span_files([node]))
 
 
 def test_returning_nodes_erase_the_files_of_a_deleted_record(start_cluster):

@@ -92,7 +92,8 @@ class Injector:
         start_time_s = time.monotonic()
         while time.monotonic() < start_time_s + timeout_s:
             with contextlib.suppress(ClientError):
-                nodes = self.read_view(node_id)["nodes"]
+                view = self.read_view(node_id)
+                nodes = view["nodes"] + view.get("workers", [])
                 if any(node["id"] == node_id and condition(node) for node in nodes):
                     return time.monotonic() - start_time_s
             time.sleep(VIEW_POLL_INTERVAL_S)

@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from testbed.nodes import WORKER_FLAG, find_worker_id
 from testbed.profiles import build_wifi_link
 from testbed.state import SWITCH, SWITCH_ADDRESS
 from testbed.system import enter_namespace, wait_until
@@ -67,10 +68,12 @@ def record_replanning(
 def run_laptop(injector: Injector, _node_id: str) -> None:
     link = build_wifi_link(LAPTOP_LINK_MBIT)
     with injector.record_trial() as trial:
-        node_id = injector.testbed.add_node(link, serve_arguments=["--lend-only"])
+        node_id = injector.testbed.add_node(link, serve_arguments=[WORKER_FLAG])
         trial["node_ids"] = [node_id]
         injector.testbed.wait_until_ready(node_id, timeout_s=RECOVERY_TIMEOUT_S)
-        record_replanning(injector, trial, node_id, lambda node: node["can_compute"])
+        worker_id = find_worker_id(injector.testbed.get_state(), node_id) or node_id
+        trial["node_ids"] = [worker_id]
+        record_replanning(injector, trial, worker_id, lambda node: node["can_compute"])
         time.sleep(OUTAGE_DURATION_S)
         injector.testbed.signal_node(node_id, signal.SIGTERM)
         wait_for_exit(injector, node_id)

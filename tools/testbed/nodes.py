@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import os
 import shutil
 import subprocess
@@ -18,6 +19,7 @@ from testbed.system import Process, TestbedError, enter_namespace
 HTTP_PORT = 8080
 PEER_PORT = 7070
 MAX_NODE_COUNT = 250
+WORKER_FLAG = "--lend-only"
 MIN_SUPPORT_CPU_COUNT = 2
 MAX_SUPPORT_CPU_COUNT = 4
 LOG_TAIL_LINE_COUNT = 10
@@ -47,6 +49,35 @@ def select_cpus(node_cpu_count: int) -> tuple[list[int], list[int]]:
     return cpus[-support_count:], cpus[:-support_count]
 
 
+def list_storage_nodes(state: State) -> list[Host]:
+    return [node for node in state.list_nodes() if WORKER_FLAG not in node.command]
+
+
+def request_json(state: State, path: str, body: object = None) -> dict[str, Any]:
+    """Returns the reply of the first storage node that answers with status 200, or else {}."""
+    headers = {"Authorization": f"Bearer {(state.data_directory / 'api-key').read_text()}"}
+    method, data = ("GET", None) if body is None else ("POST", json.dumps(body))
+    for node in filter(lambda node: node.process, list_storage_nodes(state)):
+        connection = http.client.HTTPConnection(node.address, HTTP_PORT, timeout=5)
+        with (
+            enter_namespace(state.get_namespace(SWITCH)),
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
+            connection.request(method, path, data, headers)
+            if (response := connection.getresponse()).status == 200:
+                return dict(json.load(response))
+    return {}
+
+
+def find_worker_id(state: State, name: str) -> str | None:
+    """Returns the full ID of the worker `name` if it is reachable."""
+    for worker in request_json(state, "/v1/cluster").get("workers", []):
+        if worker["is_reachable"] and worker["id"].startswith(f"{name}@"):
+            return str(worker["id"])
+    return None
+
+
 def create_node(
     state: State,
     link: Link,
@@ -61,13 +92,21 @@ def create_node(
     cpus = state.spare_cpus[:thread_count] if len(state.spare_cpus) >= thread_count else []
     del state.spare_cpus[: len(cpus)]
     node = Host(f"node{index}", f"{SUBNET}.{index + 1}", link, cpus, location)
+    secret_path = state.data_directory / "secret"
+    if WORKER_FLAG in serve_arguments:
+        secret_path = state.data_directory / "enrolment-token"
+        if not secret_path.exists():
+            enrolment = request_json(state, "/v1/admin/workers/enrolments", {"name": "Testbed"})
+            if not enrolment:
+                raise TestbedError(f"no storage node can enrol {node.name}")
+            secret_path.write_text(enrolment["token"])
     options = {
         "--node-id": node.name,
         "--machine-id": node.name,
         "--data-dir": state.data_directory / node.name,
         "--peer-listen": f"{node.address}:{PEER_PORT}",
         "--http-listen": f"{node.address}:{HTTP_PORT}",
-        "--secret-file": state.data_directory / "secret",
+        "--secret-file": secret_path,
         "--initial-api-key-file": state.data_directory / "api-key",
         "--model": state.model,
         "--threads": thread_count,
@@ -102,7 +141,7 @@ def create_cluster(state: State, founder: Host) -> None:
 
 def build_node_command(state: State, node: Host) -> list[str]:
     """Every other node is a seed, so that a node with an empty disk finds any survivor."""
-    peers = [peer for peer in state.list_nodes() if peer is not node]
+    peers = [peer for peer in list_storage_nodes(state) if peer is not node]
     return node.command + [f"--seed={peer.address}:{PEER_PORT}" for peer in peers]
 
 
@@ -116,6 +155,8 @@ def check_node_ready(state: State, node: Host) -> bool:
     if not node.process or not node.process.is_running():
         lines = (state.data_directory / f"{node.name}.log").read_text(errors="replace").splitlines()
         raise TestbedError("\n".join([f"{node.name} has exited:", *lines[-LOG_TAIL_LINE_COUNT:]]))
+    if WORKER_FLAG in node.command:
+        return find_worker_id(state, node.name) is not None
     connection = http.client.HTTPConnection(node.address, HTTP_PORT, timeout=2)
     with enter_namespace(state.get_namespace(SWITCH)), contextlib.closing(connection):
         try:
@@ -138,6 +179,6 @@ def build_cluster_description(state: State) -> dict[str, Any]:
                 "data_dir": str(state.data_directory / node.name),
                 "command": build_node_command(state, node),
             }
-            for node in state.list_nodes()
+            for node in list_storage_nodes(state)
         ],
     }

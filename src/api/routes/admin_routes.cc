@@ -5,23 +5,14 @@
 
 #include "api/people/people.h"
 #include "api/requests/generation_request.h"
-#include "api/routes/route.h"
+#include "api/routes/admin_change.h"
 
 namespace seqsplit {
 namespace {
 
 using nlohmann::json;
-using ChangeBuilder = decltype(ChangeRegistryCall::build_change);
 
 constexpr size_t kMaxNameBytes = 200;
-
-// A parsed request. `format_reply` returns the reply's fields other than "unreached_nodes".
-struct AdminChange {
-  ChangeBuilder build_change;
-  std::function<json(const ChangeApplied&)> format_reply;
-};
-
-using ChangeParser = std::function<ApiResult<AdminChange>(const RequestContext&)>;
 
 // Every change is ordered, so it precedes its key's revocation or fails.
 ClientCall BuildAuthorizedCall(const std::string& registry_key, ChangeBuilder build_change) {
@@ -251,6 +242,11 @@ ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestCon
 
 }  // namespace
 
+Route BuildChangeRoute(const std::string& method, const std::string& path_pattern,
+                       const ChangeParser& parse_change) {
+  return {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)};
+}
+
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
   std::vector<Route> routes = {
       {"GET", "/v1/admin/keys", Access::kAdmin, GetKeys},
@@ -260,8 +256,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
       {"GET", "/v1/admin/settings", Access::kAdmin, GetSettings}};
   const auto add_change = [&](const std::string& method, const std::string& path_pattern,
                               const ChangeParser& parse_change) {
-    routes.push_back(
-        {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)});
+    routes.push_back(BuildChangeRoute(method, path_pattern, parse_change));
   };
   add_change("POST", "/v1/admin/keys", ParseKeyCreation);
   add_change("POST", "/v1/admin/confirmed_keys", ParseKeyConfirmation);
@@ -274,6 +269,7 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
   for (const AdminRoute& route : node_routes) {
     add_change(route.method, route.path_pattern, std::bind_front(ParseNodeChange, route));
   }
+  std::ranges::move(BuildWorkerRoutes(), std::back_inserter(routes));
   return routes;
 }
 

@@ -88,7 +88,8 @@ function renderCluster(cluster) {
   renderCalibration(cluster.self_calibration);
   getElement("tiles").replaceChildren(...createTiles(cluster));
   renderPersonTotals(cluster.totals_by_person);
-  const nodeRows = cluster.nodes.map((node) => createNodeRow(cluster, node));
+  const nodes = [...cluster.nodes, ...(cluster.workers ?? [])];
+  const nodeRows = nodes.map((node) => createNodeRow(cluster, node));
   getElement("nodes").replaceChildren(createTable(NODE_HEADINGS, nodeRows));
   renderRequests(cluster.requests);
 }
@@ -191,7 +192,7 @@ function createNodeBadge(node) {
   if (!node.is_reachable) return createBadge("error", "Down");
   if (node.is_draining) return createBadge("warning", "Draining");
   if (!node.can_compute) return createBadge("warning", "Not computing");
-  return createBadge("success", node.stores_records ? "Up" : "Up, no storage");
+  return createBadge("success", node.stores_records ? "Up" : "Up, worker");
 }
 
 function createNodeRow(cluster, node) {

@@ -105,7 +105,7 @@ void Gateway::ContinueBackgroundResponse(const std::string& response_id) {
   }
   std::vector<NodeId> nodes;
   for (const auto& [node, state] : context_.view.nodes) {
-    if (state.AcceptsTasks()) nodes.push_back(node);
+    if (state.AcceptsTasks() && state.parent.empty()) nodes.push_back(node);
   }
   if (nodes.empty()) return;
   const NodeId& node = nodes[context_.CreateId() % nodes.size()];

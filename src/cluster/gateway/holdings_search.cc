@@ -22,7 +22,11 @@ HoldingsSearch::HoldingsSearch(SessionContext& context, const wire::ResponseHead
   query.set_block_keys(block_keys);
   context_.BroadcastMessage(message);
   for (const auto& [node, state] : context_.view.nodes) {
-    if (state.is_reachable) pending_nodes_.insert(node);
+    const bool is_worker = !state.parent.empty();
+    if (state.is_reachable && (!is_worker || expected_holders_.contains(node))) {
+      pending_nodes_.insert(node);
+      if (is_worker) context_.AddMessage(node) = message;
+    }
     if (state.AcceptsTasks()) compute_nodes_.insert(node);
   }
 }

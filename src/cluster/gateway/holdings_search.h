@@ -9,7 +9,7 @@
 
 namespace seqsplit {
 
-// Asks every reachable node which of a response's spans it holds.
+// Asks the reachable storage nodes and the expected holders which of a response's spans they hold.
 class HoldingsSearch {
  public:
   // The search ends as soon as each of `expected_holders`, if there are any, has reported spans, or

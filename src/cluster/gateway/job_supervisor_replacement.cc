@@ -32,6 +32,9 @@ void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
              context_.view.AcceptsTasks(target) && context_.view.IsReachable(job_->GetOwner()) &&
              !mismatched_nodes_.contains(target)) {
     const auto& nodes = context_.view.nodes;
+    if (!nodes.at(target).parent.empty() &&
+        (!context_.may_use_workers(*header_) || !nodes.at(job_->GetOwner()).parent.empty()))
+      return;
     if (cause.reason == ReplacementReason::kLoad &&
         !IsLoadMoveRepaid(context_.planner, nodes.at(job_->GetOwner()), nodes.at(target),
                           tokens_->CountReceived()))
@@ -182,6 +185,11 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
           ? holdings.FindLargestHolder(XXH3_64bits(response_id.data(), response_id.size()))
           : replacement.ready_standbys.front();
   ClusterView view = context_.view;
+  if (!context_.may_use_workers(*header_)) {
+    for (const auto& [node, state] : view.nodes) {
+      if (!state.parent.empty()) request.excluded_nodes.insert(node);
+    }
+  }
   // An orphaned job has its memory already.
   if (const std::optional<NodeId>& owner = search.GetOrphanedOwner(); owner && !is_move)
     view.nodes.at(*owner).memory_budget_bytes = 0;

@@ -112,8 +112,10 @@ void PlanNegotiation::SendRequest() {
   if (asked_scheduler_.empty()) return;
   request_.set_deadline_us(GetRemainingTime().count());
   request_.clear_unreachable_nodes();
+  const bool may_use_workers = context_.may_use_workers(header_);
   for (const auto& [node, state] : context_.view.nodes) {
-    if (!state.is_reachable) request_.add_unreachable_nodes(node);
+    if (!state.is_reachable || (!state.parent.empty() && !may_use_workers))
+      request_.add_unreachable_nodes(node);
   }
   *context_.AddMessage(asked_scheduler_).mutable_plan_request() = request_;
 }

@@ -17,7 +17,10 @@ constexpr size_t kMaxMismatchCount = 3;
 std::optional<NodeId> FindSuspectedNode(const ClusterView& view, const GatewayJob& job) {
   std::vector<NodeId> nodes;
   for (const auto& [node, state] : view.nodes) {
-    if (state.is_reachable && state.is_suspected) nodes.push_back(node);
+    // Among many worker nodes, some are always being suspended.
+    if (state.is_reachable && state.is_suspected &&
+        (state.parent.empty() || job.GetProgress().ListRequiredNodes().contains(node)))
+      nodes.push_back(node);
   }
   if (nodes.size() != 1 || !job.GetProgress().ListRequiredNodes().contains(nodes.front()))
     return std::nullopt;

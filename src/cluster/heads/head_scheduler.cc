@@ -68,7 +68,8 @@ std::optional<HeadSplit> HeadScheduler::EvaluateMove(const HeadCandidate& candid
   NodeView delegator = context_.GetSelf();
   // A decode move starts on a standby, which has the context, and outlasts a change of standby.
   if (found == context_.view.nodes.end() || server_id == context_.view.self ||
-      !IsIdle(found->second) || !HasRates(found->second) || !HasRates(delegator) ||
+      !found->second.parent.empty() || !IsIdle(found->second) || !HasRates(found->second) ||
+      !HasRates(delegator) ||
       (work.is_decode && !delegation_ &&
        std::ranges::count(candidate.ready_standbys, server_id) == 0)) {
     return std::nullopt;

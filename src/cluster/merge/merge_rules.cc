@@ -7,9 +7,9 @@
 namespace seqsplit {
 namespace {
 
-constexpr std::array kMergedKeyPrefixes = {kRestoreKeyPrefix, "api_key/",       "revoked_key/",
-                                           "current_key/",    "setting/",       "measured_table/",
-                                           "calibration/",    "routing_probe/", "predecessor/"};
+constexpr std::array kMergedKeyPrefixes = {
+    kRestoreKeyPrefix, "api_key/",     "revoked_key/",   "current_key/", "setting/",
+    "measured_table/", "calibration/", "routing_probe/", "predecessor/", "worker_restriction/"};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;

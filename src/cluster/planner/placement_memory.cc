@@ -72,7 +72,8 @@ std::optional<int> PlacementGraph::SelectStandby(bool ignores_reservations) cons
   std::vector<std::pair<double, int>> ranking;
   for (int index = 0; index < std::ssize(nodes_); ++index) {
     const NodeCapacity& node = nodes_[index];
-    if (!node.accepts_tasks || index == layout_.back().node_index) continue;
+    if (!node.accepts_tasks || !node.view->parent.empty() || index == layout_.back().node_index)
+      continue;
     ranking.emplace_back(CountMissingSessionBytes(index) / node.receive_bytes_per_second +
                              node.session_penalty_seconds,
                          index);

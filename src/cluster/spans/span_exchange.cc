@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/worker_id.h"
+
 namespace seqsplit {
 namespace {
 
@@ -113,6 +115,11 @@ bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chun
     RestartSubscriptions(sender);
     return false;
   }
+  const auto is_requested = [&](const Subscription& subscription) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    return fetch && subscription.source == sender && fetch->span->name == chunk.name();
+  };
+  if (IsWorkerId(sender) && std::ranges::none_of(subscriptions_, is_requested)) return false;
   if (chunk.has_owner()) cache_.AdoptOwner(chunk.name(), chunk.owner());
   return StoreChunk(chunk.name(), chunk.layer(), bytes, chunk.checksum());
 }

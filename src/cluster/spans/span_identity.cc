@@ -48,6 +48,21 @@ BlockKeyChain::BlockKeyChain(const wire::ResponseHeader& header)
   for (const TokenId token : header.prompt_tokens()) AppendToken(token);
 }
 
+BlockKeyChain::BlockKeyChain(const wire::JobAssignment& assignment)
+    : previous_key_(assignment.last_block_key()), keys_(assignment.block_keys()) {
+  if (previous_key_.empty()) {
+    *this = BlockKeyChain(assignment.header());
+    return;
+  }
+  const auto& tokens = assignment.header().prompt_tokens();
+  partial_block_.assign(tokens.begin() + GetBlockBegin(tokens.size()), tokens.end());
+}
+
+void BlockKeyChain::CopyToAssignment(wire::JobAssignment& assignment) const {
+  assignment.set_block_keys(keys_);
+  assignment.set_last_block_key(previous_key_);
+}
+
 void BlockKeyChain::AppendToken(TokenId token) {
   partial_block_.push_back(token);
   if (partial_block_.size() < kBlockTokenCount) return;

@@ -20,6 +20,8 @@ inline constexpr size_t kKeyByteCount = 16;
 class BlockKeyChain {
  public:
   explicit BlockKeyChain(const wire::ResponseHeader& header);
+  // The chain of the prompt, without the known tokens.
+  explicit BlockKeyChain(const wire::JobAssignment& assignment);
 
   void AppendToken(TokenId token);
 
@@ -28,6 +30,9 @@ class BlockKeyChain {
 
   // Every span that is computed from these tokens depends on the block with this key.
   std::string GetFirstBlockKey() const { return keys_.substr(0, kKeyByteCount); }
+
+  // Sets the fields of `assignment` from which the chain is restored without the prompt's tokens.
+  void CopyToAssignment(wire::JobAssignment& assignment) const;
 
  private:
   std::string previous_key_;

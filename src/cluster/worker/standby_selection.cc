@@ -130,8 +130,8 @@ class StandbySelector {
   std::vector<NodeId> ListCandidates(const OwnedSession& session) const {
     std::vector<NodeId> nodes;
     for (const auto& [node, state] : view_.nodes) {
-      if (node != view_.self && state.AcceptsTasks() && HasMemory(node, session) &&
-          !session.standbys->HasRefused(node) &&
+      if (node != view_.self && state.parent.empty() && state.AcceptsTasks() &&
+          HasMemory(node, session) && !session.standbys->HasRefused(node) &&
           std::ranges::count(session.standbys->GetFeeds(), node, &StandbyFeed::GetStandby) == 0) {
         nodes.push_back(node);
       }

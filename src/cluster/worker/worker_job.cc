@@ -48,7 +48,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
                                       !assignment.known_tokens().empty())),
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
-      block_keys_(*header_),
+      block_keys_(assignment),
       sent_token_count_(assignment.known_tokens_size()),
       standbys_(context, assignment),
       start_time_(context.GetTime()),

@@ -21,7 +21,7 @@ class PeerNetwork {
                                             const SharedBytes& attachment)>;
   using EventHandler = std::function<void(const NodeId& peer, PeerEvent event)>;
 
-  // Listens, and connects to the seeds and to the members in `state`.
+  // Listens unless this is a worker node, and connects to the seeds and to the members in `state`.
   static Result<std::unique_ptr<PeerNetwork>> Start(boost::asio::io_context& event_loop,
                                                     const NodeSettings& settings,
                                                     const std::string& private_key,
@@ -32,6 +32,10 @@ class PeerNetwork {
   }
   void SubscribeToEvents(EventHandler handler) { event_handlers_.push_back(std::move(handler)); }
 
+  // Only this handler gets the events of worker nodes.
+  void SetWorkerEventHandler(EventHandler handler) { worker_event_handler_ = std::move(handler); }
+
+  // Between a storage node and a worker node, only envelopes, probes and model files pass.
   void Send(const NodeId& peer, Channel channel, const wire::PeerMessage& message,
             SharedBytes attachment = nullptr, uint64_t transfer_id = 0,
             const SendOrder& order = {});
@@ -46,6 +50,7 @@ class PeerNetwork {
   std::unique_ptr<Transport> transport_;
   std::vector<MessageHandler> message_handlers_;
   std::vector<EventHandler> event_handlers_;
+  EventHandler worker_event_handler_ = [](const NodeId&, PeerEvent) {};
 };
 
 }  // namespace seqsplit

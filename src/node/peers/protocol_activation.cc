@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/worker_id.h"
 #include "cluster/protocol_key.h"
 
 namespace seqsplit {
@@ -74,7 +75,9 @@ nlohmann::json ProtocolActivation::DescribeVersions() const {
 std::map<NodeId, ProtocolOffer> ProtocolActivation::ListOffers() const {
   const ClusterView& view = core_.GetMembership().GetView();
   std::map<NodeId, ProtocolOffer> offers = transport_.ListProtocolOffers();
-  std::erase_if(offers, [&](const auto& entry) { return !view.nodes.contains(entry.first); });
+  std::erase_if(offers, [&](const auto& entry) {
+    return !view.nodes.contains(entry.first) && !IsWorkerId(entry.first);
+  });
   offers[view.self] = BuildProtocolOffer(ReadActivatedProtocolVersion(core_));
   return offers;
 }

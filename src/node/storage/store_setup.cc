@@ -7,9 +7,7 @@
 #include "base/file.h"
 #include "base/posix_file.h"
 #include "cluster/catalog/offline_changes.h"
-#include "cluster/spans/span_identity.h"
 #include "store/record_store.h"
-#include "store/span_store.h"
 
 namespace seqsplit {
 namespace {
@@ -63,20 +61,6 @@ Status CreateCluster(const fs::path& data_directory, const NodeId& node,
   }
   store.state = BuildFounderState(node, machine_id, GenerateRandomNumber() | 1);
   return store.SaveState();
-}
-
-Status PrepareLendOnlyDirectory(const fs::path& data_directory) {
-  for (const char* name : {"records.db", "records.db-wal", "records.db-keys"}) {
-    if (!PathExists(data_directory / name)) continue;
-    return MakeError(ErrorCode::kConflict,
-                     "a lend-only node keeps no records, but {} has {}. Remove this node from the "
-                     "cluster, erase the directory and the configuration file, and join again",
-                     data_directory.string(), name);
-  }
-  const SpanStore store(data_directory / "spans");
-  for (const wire::SpanFileMetadata& file : store.ListSpans())
-    SEQSPLIT_RETURN_IF_ERROR(store.EraseSpan(ComputeSpanName(file.identity())));
-  return {};
 }
 
 uint64_t ReadClusterId(const fs::path& data_directory) {

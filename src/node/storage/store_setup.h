@@ -15,10 +15,6 @@ namespace seqsplit {
 Status CreateCluster(const std::filesystem::path& data_directory, const NodeId& node,
                      const std::string& machine_id);
 
-// Erases the span files of a former storage node. Fails with kConflict if the directory has a file
-// of the record store, which can hold the last copy of a record.
-Status PrepareLendOnlyDirectory(const std::filesystem::path& data_directory);
-
 // Returns 0 if there is no readable store, or if it belongs to no cluster yet.
 uint64_t ReadClusterId(const std::filesystem::path& data_directory);
 

@@ -1,0 +1,1 @@
+seqsplit_extend_module(cluster worker_nodes)

@@ -1,0 +1,47 @@
+#include "cluster/worker_nodes/worker_registry.h"
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kTokenPrefix = "worker-";
+constexpr size_t kIdLength = 12;
+constexpr size_t kSecretLength = 2 * kEnrolmentTokenByteCount - kIdLength;
+
+}  // namespace
+
+std::string FormatEnrolmentToken(std::string_view random_bytes) {
+  return fmt::format("{}{}-{}", kTokenPrefix, EncodeHex(random_bytes.substr(0, kIdLength / 2)),
+                     EncodeHex(random_bytes.substr(kIdLength / 2)));
+}
+
+std::optional<std::string> ParseEnrolmentId(std::string_view token) {
+  if (!token.starts_with(kTokenPrefix) ||
+      token.size() != kTokenPrefix.size() + kIdLength + 1 + kSecretLength) {
+    return std::nullopt;
+  }
+  return std::string(token.substr(kTokenPrefix.size(), kIdLength));
+}
+
+std::string ComputeEnrolmentKey(std::string_view token) { return ComputeSha256(token); }
+
+std::map<std::string, wire::Enrolment> ParseEnrolments(const RegistryEntries& entries) {
+  std::map<std::string, wire::Enrolment> enrolments;
+  for (const auto& [key, value] : entries) {
+    if (wire::Enrolment enrolment; enrolment.ParseFromString(value))
+      enrolments[key.substr(kEnrolmentKeyPrefix.size())] = std::move(enrolment);
+  }
+  return enrolments;
+}
+
+std::map<std::string, std::string> ListActiveEntries(const RegistryEntries& entries) {
+  std::map<std::string, std::string> values;
+  for (const auto& [key, value] : entries) {
+    if (!value.empty()) values[key.substr(key.find('/') + 1)] = value;
+  }
+  return values;
+}
+
+}  // namespace seqsplit

@@ -57,6 +57,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A deletion left the context of later turns](erasure-missed-later-turns.md)
 - [An abandoned `store: false` request kept its context](abandoned-unstored-context.md)
 - [A node that became lend-only kept its span files](lend-only-kept-files.md)
+- [A sleeping laptop delayed each deletion, and one with a closed port never joined](deletion-waited-for-a-laptop.md)
 - [The page's "Delete all" missed records on absent machines](delete-all-missed-absent-nodes.md)
 - [One wrong clock made "Delete all" delete too much or too little](delete-all-with-wrong-clock.md)
 - [A "Delete all" from before a restore undid a later one](delete-all-before-restore.md)

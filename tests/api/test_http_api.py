@@ -290,6 +290,9 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "updateKey": {"whole_document_deadline_ms": 0},
         "changeSettings": {"retention_days": 30},
         "recordBackup": {"record_count": 0},
+        "createEnrolment": {"name": "Laptops"},
+        "renewEnrolment": {"lifetime_s": 60},
+        "restrictToStorageNodes": {"group": "partners", "is_restricted": False},
     }
     for path, operations in document["paths"].items():
         for method, operation in operations.items():

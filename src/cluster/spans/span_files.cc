@@ -76,8 +76,8 @@ void SpanFiles::EraseCorruptFiles(const std::string& first_block_key) {
   }
 }
 
-void SpanFiles::AddFile(const std::string& name, File file) {
-  const auto [entry, is_new] = files_.try_emplace(name, std::move(file));
+void SpanFiles::AddFile(const std::string& name, const File& file) {
+  const auto [entry, is_new] = files_.try_emplace(name, file);
   if (!is_new) return;
   byte_count_ += entry->second.metadata.byte_count();
   use_index_.AddName(GetIndexedUse(entry->second.metadata), name);

@@ -66,7 +66,7 @@ class SpanFiles {
     bool is_erased = false;  // As in CachedSpan.
   };
 
-  void AddFile(const std::string& name, File file);
+  void AddFile(const std::string& name, const File& file);
   Handle FindHandle(const std::string& name) const;
   wire::SpanFileUse BuildUse(const SpanOrigin& origin) const;
   void RenewOrExpireFiles();

@@ -53,8 +53,8 @@ struct RankedProposal {
 };
 
 // Returns the sets of nodes that get a search of their own, each as accepts_tasks by node index:
-// all nodes or one site, with or without those on channels; and the wired storage nodes. A search
-// is a heuristic, so only this ensures that nodes behind a shared capacity make no plan worse.
+// the wired storage nodes, each site, and all nodes. A search is a heuristic, so only this ensures
+// that nodes behind a shared capacity make no plan worse.
 std::vector<std::vector<bool>> ListNodeGroups(std::span<const NodeCapacity> nodes) {
   std::vector<std::vector<bool>> groups;
   if (nodes.empty()) return groups;
@@ -77,12 +77,14 @@ std::vector<std::vector<bool>> ListNodeGroups(std::span<const NodeCapacity> node
   while (site_rates.size() > kMaxSearchedSiteCount)
     site_rates.erase(
         std::ranges::min_element(site_rates, {}, [](const auto& entry) { return entry.second; }));
-  for (const bool allows_channels : {false, true}) {
-    const auto is_allowed = [&](int index) { return allows_channels || !links.HasChannel(index); };
-    for (const auto& [site, rate] : site_rates)
-      add_group([&](int index) { return is_allowed(index) && links.GetSiteIndex(index) == site; });
-    add_group(is_allowed);
+  // With one site, this gives all wired nodes.
+  for (const auto& [site, rate] : site_rates) {
+    add_group([&](int index) {
+      return links.GetSiteIndex(index) == site &&
+             (site_rates.size() > 1 || !links.HasChannel(index));
+    });
   }
+  add_group([](int) { return true; });
   return groups;
 }
 

@@ -20,10 +20,14 @@ constexpr double kNewZoneLossShare = 0.56;
 constexpr double kNoiseShare = 0.1;           // Of the sum.
 constexpr double kMaxFullDuplexShare = 0.72;  // Of a channel, for a station that seems full-duplex.
 constexpr int kSiteTrialCount = 3;
+constexpr int kMaxSampleCount = 4;
+constexpr double kAgreementRatio = 0.85;
 
 // A survey takes under 2 s of a channel, so repeated ones use 0.3% of it.
 constexpr Duration kRepetitionInterval = 10min;
 constexpr Duration kRetryInterval = 10s;
+// A new node first measures its own link.
+constexpr Duration kStartDelay = 5s;
 // Prefills disturb a survey, but a large cluster is never idle.
 constexpr Duration kIdleTimeout = 2min;
 
@@ -92,9 +96,19 @@ class NodeSurvey {
     return rate;
   }
 
+  // Other traffic or a busy processor can lower one sample, which would hide a shared capacity. So
+  // the highest must agree with another one, or with the rate that the two links imply.
   double MeasureOwnRate(const ProbeFlow& flow) {
-    if (!own_rates_.contains(flow)) own_rates_[flow] = MeasureRate({flow});
-    return own_rates_.at(flow);
+    if (own_rates_.contains(flow)) return own_rates_.at(flow);
+    std::vector rates = {std::min(view_.nodes.at(flow.GetSender()).send_bits_per_second,
+                                  view_.nodes.at(flow.GetReceiver()).receive_bits_per_second)};
+    double& best_rate = own_rates_[flow];
+    for (int index = 0; index < kMaxSampleCount; ++index) {
+      best_rate = std::max(best_rate, rates.emplace_back(MeasureRate({flow})));
+      std::ranges::sort(rates, std::greater());
+      if (rates[1] >= kAgreementRatio * rates[0]) break;
+    }
+    return best_rate;
   }
 
   // Returns the capacity that the flows share. Interference only lowers a rate, so one fast trial
@@ -264,8 +278,9 @@ std::optional<NodeId> SurveySchedule::SelectNode(const ClusterView& view, Instan
     Attempt& attempt = attempts_.try_emplace(id, Attempt{now, link_rate}).first->second;
     const bool is_new = node.topology.source == ZoneSource::kUnknown;
     if (!is_new && std::exchange(attempt.failure_count, 0) > 0) attempt.link_rate = link_rate;
-    const bool is_due = is_new ? now - attempt.time >= attempt.failure_count * kRetryInterval
-                               : now - *latest_survey_time_ >= kRepetitionInterval;
+    const bool is_due =
+        is_new ? now - attempt.time >= kStartDelay + attempt.failure_count * kRetryInterval
+               : now - *latest_survey_time_ >= kRepetitionInterval;
     if (!is_due || node.topology.source == ZoneSource::kConfigured || !view.IsResponsive(id) ||
         node.is_draining || node.prefill_backlog > Duration())
       continue;

@@ -76,7 +76,6 @@ void LinkProber::SetSharingNodeCount(int count) {
 }
 
 asio::awaitable<double> LinkProber::MeasureFlow(bool is_sending, NodeId partner) {
-  flow_time_ = Clock::now();
   const double rate = co_await probes_.RunFlow(is_sending, std::move(partner));
   Direction& direction = is_sending ? send_ : receive_;
   if (rate > 1.1 * direction.bits_per_second) SetEstimate(direction, rate);
@@ -96,15 +95,18 @@ LinkProber::Clock::duration LinkProber::GetCheckInterval() const {
 asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
   while (true) {
     const bool is_confirmed = co_await ObserveTraffic(direction);
-    if ((is_confirmed && !IsMeasurementDue(direction)) || Clock::now() - flow_time_ < kProbeTimeout)
-      continue;
+    if (is_confirmed && !IsMeasurementDue(direction)) continue;
     const std::vector<NodeId> partners = SelectPartners(direction);
     if (partners.empty()) continue;
     Verdict verdict = Verdict::kUnknown;
     if (!IsMeasurementDue(direction)) {
       verdict = co_await CheckEstimate(direction, partners);
     }
-    if (verdict == Verdict::kUnchanged) continue;
+    const bool is_slowed_by_survey = verdict == Verdict::kSlower &&
+                                     Clock::now() < deferral_end_time_ &&
+                                     direction.check_rate > std::min(2 * kMaxCheckOnlyBitsPerSecond,
+                                                                     direction.bits_per_second / 4);
+    if (verdict == Verdict::kUnchanged || is_slowed_by_survey) continue;
     const Instant start_time = ReadProbeClock();
     if (direction.IsMeasured() && !budget_.AllowsMeasurement(start_time)) {
       ApplyCheckAlone(direction, verdict);
@@ -129,7 +131,8 @@ void LinkProber::ApplyCheckAlone(Direction& direction, Verdict verdict) {
 
 bool LinkProber::IsMeasurementDue(const Direction& direction) const {
   if (!direction.IsMeasured()) return true;
-  if (!budget_.AllowsMeasurement(ReadProbeClock())) return false;
+  if (Clock::now() < deferral_end_time_ || !budget_.AllowsMeasurement(ReadProbeClock()))
+    return false;
   const Clock::duration age = Clock::now() - direction.measurement_time;
   const bool is_below_peak =
       direction.bits_per_second > kMaxCheckedBitsPerSecond &&

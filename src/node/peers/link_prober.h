@@ -13,6 +13,8 @@
 
 namespace seqsplit {
 
+inline constexpr std::chrono::seconds kMeasurementDeferral(4);
+
 // Measures the send and receive rates of this node's own link; journal/link-measurement.md gives
 // the reasons. A transfer is limited by the slower end, so a rate is the maximum over several of
 // the fastest peers. It counts all of this node's traffic during a probe, so it holds under load.
@@ -25,6 +27,8 @@ class LinkProber {
              std::function<void(LinkRatesMeasured)> on_rates);
 
   void SetSharingNodeCount(int count);
+  // For kMeasurementDeferral, only a large change is measured, so that a survey is not disturbed.
+  void DeferMeasurements() { deferral_end_time_ = Clock::now() + kMeasurementDeferral; }
   // As ProbeExchange::RunFlow. The estimate rises to the result.
   asio::awaitable<double> MeasureFlow(bool is_sending, NodeId partner);
 
@@ -74,7 +78,7 @@ class LinkProber {
   const std::function<void(LinkRatesMeasured)> on_rates_;
   ProbeExchange probes_;
   ProbeBudget budget_;
-  Clock::time_point flow_time_;  // Of the start of the latest survey flow.
+  Clock::time_point deferral_end_time_;
   Direction send_;
   Direction receive_;
   std::minstd_rand random_{std::random_device()()};

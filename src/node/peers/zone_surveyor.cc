@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The nodes first measure their own links, which would disturb the survey.
-constexpr Duration kStartDelay = 5s;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kFlowTimeout = 3s;
 constexpr int kMaxRunningFlowCount = 2;
@@ -36,7 +34,6 @@ ZoneSurveyor::ZoneSurveyor(const asio::any_io_executor& executor, PeerNetwork& n
 }
 
 asio::awaitable<void> ZoneSurveyor::RunSurveys() {
-  co_await WaitOnTimer(timer_, kStartDelay);
   while (true) {
     co_await WaitOnTimer(timer_, kPollInterval);
     if (view_.scheduler != view_.self) {
@@ -65,6 +62,14 @@ asio::awaitable<void> ZoneSurveyor::RunSurvey(NodeId node) {
       *message.mutable_zones() = EncodeZones(topology);
       SendMessage(id, std::move(message));
     }
+    // The next survey compares its node with these.
+    const auto is_reported = [&](const auto& change) {
+      return !view_.IsReachable(change.first) ||
+             view_.nodes.at(change.first).topology.source == change.second.source;
+    };
+    for (Duration time{0}; time < kFlowTimeout && !std::ranges::all_of(changes, is_reported);
+         time += kPollInterval)
+      co_await WaitOnTimer(timer_, kPollInterval);
     if (next_flows.empty()) co_return;
     rates.push_back(co_await MeasureFlows(std::move(next_flows)));
   }
@@ -78,6 +83,7 @@ asio::awaitable<double> ZoneSurveyor::MeasureFlows(std::vector<ProbeFlow> flows)
   while (std::ranges::any_of(flows, has_prefill, &ProbeFlow::node) ||
          std::ranges::any_of(flows, has_prefill, &ProbeFlow::partner))
     co_await WaitOnTimer(timer_, kPollInterval);
+  AnnounceSurvey();
   pending_flows_.clear();
   flow_rates_.clear();
   for (const ProbeFlow& flow : flows) {
@@ -100,6 +106,14 @@ asio::awaitable<double> ZoneSurveyor::MeasureFlows(std::vector<ProbeFlow> flows)
           : fmt::format(" and {} to {}", flows.back().GetSender(), flows.back().GetReceiver()),
       rate / 1e6);
   co_return rate;
+}
+
+void ZoneSurveyor::AnnounceSurvey() {
+  if (ReadProbeClock() < next_announcement_time_) return;
+  next_announcement_time_ = ReadProbeClock() + kMeasurementDeferral / 2;
+  wire::LinkSurvey message;
+  message.set_defers_measurements(true);
+  for (const auto& [id, node] : view_.nodes) SendMessage(id, message);
 }
 
 // A worker sees no other worker. Small changes are not sent, so that a join costs few messages.
@@ -162,6 +176,8 @@ void ZoneSurveyor::RouteMessage(const wire::LinkSurvey& message) {
     SpawnCoroutine(timer_.get_executor(), RunFlow(message));
   } else if (message.has_sharing_node_count()) {
     prober_.SetSharingNodeCount(message.sharing_node_count());
+  } else if (message.has_defers_measurements()) {
+    prober_.DeferMeasurements();
   } else if (message.has_zones()) {
     if (self.topology.source != ZoneSource::kConfigured) on_zones_({message.zones()});
   } else if (const auto flow = pending_flows_.find(message.flow_id());

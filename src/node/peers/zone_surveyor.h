@@ -23,6 +23,7 @@ class ZoneSurveyor {
   asio::awaitable<void> RunSurveys();
   asio::awaitable<void> RunSurvey(NodeId node);
   asio::awaitable<double> MeasureFlows(std::vector<ProbeFlow> flows);
+  void AnnounceSurvey();
   void SendSharingCounts();
 
   void HandleMessage(const NodeId& sender, wire::LinkSurvey message);
@@ -36,6 +37,7 @@ class ZoneSurveyor {
   const std::function<void(ZonesAssigned)> on_zones_;
   asio::steady_timer timer_;
   SurveySchedule schedule_;
+  Instant next_announcement_time_;
   uint64_t last_flow_id_ = 0;
   std::map<uint64_t, NodeId> pending_flows_;
   std::vector<double> flow_rates_;

@@ -16,8 +16,8 @@ constexpr int kMaxUndividedQueryCount = 80;
 }  // namespace
 
 void AttentionBatch::AddQueries(const KvCache& cache, int kv_head, int first_position,
-                                MatrixView<float> queries) {
-  has_only_single_rows_ &= queries.row_count <= 1;
+                                MatrixView<float> queries, TokenTree* tree) {
+  has_only_single_rows_ &= queries.row_count <= 1 && tree == nullptr;
   const int group_size = queries.column_count / runtime_.shape.GetHeadSize(layer_);
   const bool is_short = queries.row_count * group_size > kMaxUndividedQueryCount &&
                         queries.row_count < kBlockTokenCount * runtime_.pool.GetThreadCount();
@@ -26,14 +26,17 @@ void AttentionBatch::AddQueries(const KvCache& cache, int kv_head, int first_pos
   const int context_row_count = cache.CountContextBlocks(kv_layer_, kv_head) * kBlockTokenCount;
   for (int row = 0; row < queries.row_count;) {
     const int position = first_position + row;
-    const int row_count = std::min(
-        {max_row_count, queries.row_count - row, kBlockTokenCount - position % kBlockTokenCount});
+    const int row_count = tree != nullptr
+                              ? queries.row_count
+                              : std::min({max_row_count, queries.row_count - row,
+                                          kBlockTokenCount - position % kBlockTokenCount});
     tiles_.push_back({.cache = &cache,
                       .kv_head = kv_head,
                       .first_position = position,
                       .queries = queries.SliceRows(row, row_count),
                       .cost = row_count * std::min(context_row_count + position - cache.GetBegin(),
-                                                   GetWindowTokenCount())});
+                                                   GetWindowTokenCount()),
+                      .tree = tree});
     row += row_count;
   }
 }
@@ -91,6 +94,44 @@ void AttentionBatch::FinishTile(const Tile& tile, AttentionState& state) const {
   runtime_.integrity.RecordCheck(state.WereBlocksIntact(), "cached rows");
 }
 
+void AttentionBatch::CompleteTile(Tile& tile, AttentionState& state) const {
+  state.Fold(TakeRemainingBlocks(tile, state));
+  FinishTile(tile, state);
+}
+
+// Each node folds the blocks that hold its path, and then all nodes fold the earlier blocks
+// together. With a window, those differ between the nodes.
+void AttentionBatch::CompleteTreeTile(const Tile& tile, AttentionState& state) const {
+  thread_local AttentionState node_state;
+  TokenTree& tree = *tile.tree;
+  const int root_position = tree.GetRootPosition();
+  const int first_node_index = tile.first_position - root_position;
+  const bool has_window = runtime_.shape.GetLayer(layer_).has_window;
+  const int head_size = runtime_.shape.GetHeadSize(layer_);
+  const float score_multiplier = runtime_.model.config.GetScoreMultiplier(layer_);
+  tree.SaveRows(kv_layer_, tile.kv_head);
+  state.Start(tile.queries, head_size, score_multiplier);
+  for (const int node_index : tree.ListNodesDepthFirst(first_node_index)) {
+    tree.WritePath(kv_layer_, tile.kv_head, node_index);
+    const int row = node_index - first_node_index;
+    const int position = tree.GetPosition(node_index);
+    Tile node_tile = {tile.cache, tile.kv_head, position, tile.queries.SliceRows(row, 1)};
+    if (has_window) {
+      CompleteTile(node_tile, node_state);
+      continue;
+    }
+    const auto blocks = tile.cache->GetBlocks(kv_layer_, tile.kv_head, position);
+    node_state.Start(node_tile.queries, head_size, score_multiplier);
+    node_state.FoldCausal(blocks.front(), position % kBlockTokenCount);
+    if (GetBlockBegin(position) > root_position) node_state.Fold(blocks.subspan(1, 1));
+    state.CopyTokenSoftmax(node_state, row);
+  }
+  if (has_window) return;
+  Tile shared_tile = {tile.cache, tile.kv_head, root_position, tile.queries};
+  shared_tile.folded_block_count = 1;
+  CompleteTile(shared_tile, state);
+}
+
 bool AttentionBatch::FoldOwnRows() {
   PrepareTiles();
   return runtime_.RunUntilYield(std::ssize(tiles_), started_tile_count_, [&](int index) {
@@ -109,8 +150,8 @@ bool AttentionBatch::Complete() {
     thread_local AttentionState transient_state;  // Stays in the processor's cache.
     Tile& tile = tiles_[index];
     AttentionState& state = tile.folded_block_count == 0 ? transient_state : states_[index];
-    state.Fold(TakeRemainingBlocks(tile, state));
-    FinishTile(tile, state);
+    if (tile.tree != nullptr) return CompleteTreeTile(tile, state);
+    CompleteTile(tile, state);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "engine/kv_cache.h"
 #include "engine/runtime.h"
+#include "engine/token_tree.h"
 #include "kernels/attention.h"
 #include "kernels/matrix_view.h"
 
@@ -21,8 +22,10 @@ class AttentionBatch {
         states_(states) {}
 
   // Adds the queries of one KV head at consecutive positions, whose own rows are in `cache`.
-  // Complete replaces them with the outputs. Call it before the other methods.
-  void AddQueries(const KvCache& cache, int kv_head, int first_position, MatrixView<float> queries);
+  // Complete replaces them with the outputs. Call it before the other methods. With `tree`, the
+  // queries are those of its last nodes, and the cache's context is complete.
+  void AddQueries(const KvCache& cache, int kv_head, int first_position, MatrixView<float> queries,
+                  TokenTree* tree = nullptr);
 
   // Optionally folds the own rows first, before the caches' context is decoded. Returns false if it
   // yielded before the end.
@@ -33,7 +36,7 @@ class AttentionBatch {
   bool Complete();
 
  private:
-  // The queries of one KV head in one block.
+  // The queries of one KV head in one block, or in one tree.
   struct Tile {
     const KvCache* cache = nullptr;
     int kv_head = 0;
@@ -41,6 +44,7 @@ class AttentionBatch {
     MatrixView<float> queries;
     int cost = 0;
     size_t folded_block_count = 0;
+    TokenTree* tree = nullptr;
   };
 
   void PrepareTiles();
@@ -52,6 +56,9 @@ class AttentionBatch {
   // Starts `state` if the tile has folded nothing, and returns the remaining blocks of which every
   // query in the tile's block sees every row.
   std::span<const KvBlock> TakeRemainingBlocks(Tile& tile, AttentionState& state) const;
+
+  void CompleteTile(Tile& tile, AttentionState& state) const;
+  void CompleteTreeTile(const Tile& tile, AttentionState& state) const;
 
   // For decoding, where several threads share a tile.
   void CompleteSingleRows();

@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace seqsplit {
-namespace {
-
-// Beside a prefill, a proposed token's arithmetic is a larger part of the step's thread time.
-constexpr double kSharedProposalCostFactor = 3;
-
-}  // namespace
 
 void DecodeBatch::AddTask(std::shared_ptr<SequenceTask> task) {
   const TaskId task_id = task->GetId();
@@ -48,25 +42,41 @@ ExecutorClock::time_point DecodeBatch::GetWakeTime() const {
   return wake_time;
 }
 
-double DecodeBatch::GetStepProgress() const { return step_ ? step_->pass->GetCompletedShare() : 0; }
+double DecodeBatch::GetStepProgress() const {
+  return step_ && step_->pass ? step_->pass->GetCompletedShare() : 0;
+}
+
+void DecodeBatch::SetDraftSettings(DraftSettings settings) {
+  if (step_) step_->drafting.reset();
+  speculator_.SetDraftSettings(std::move(settings));
+  AssignDraftModel();
+}
+
+void DecodeBatch::AssignDraftModel() {
+  std::vector<TokenProposer*> proposers;
+  proposers.reserve(tasks_.size());
+  for (const auto& [task_id, task] : tasks_) proposers.push_back(&task->GetProposer());
+  speculator_.AssignDraftModel(proposers);
+}
 
 void DecodeBatch::StartStep() {
+  AssignDraftModel();
   step_ = std::make_unique<Step>();
-  Step& step = *step_;
-  std::vector<std::vector<ProposedToken>> proposals;
   for (const auto& [task_id, task] : tasks_) {
     if (paused_task_ids_.contains(task_id)) continue;
-    step.tasks.push_back(task);
-    proposals.push_back(task->ProposeTokens(max_proposed_count_));
+    task->StartProposal(max_proposed_count_);
+    step_->tasks.push_back(task);
+    step_->proposers.push_back(&task->GetProposer());
   }
-  const double cost = proposal_cost_.EstimateRelativeCost(std::ssize(tasks_)) *
-                      (was_last_step_exclusive_ ? 1 : kSharedProposalCostFactor);
+  step_->drafting = speculator_.DraftTokens(step_->proposers);
+}
+
+void DecodeBatch::StartPass(Step& step, bool shares_threads) {
+  step.drafting.reset();
   std::vector<PassSequence> sequences;
-  for (const int length : SelectProposalLengths(proposals, cost)) {
-    const size_t index = sequences.size();
-    sequences.push_back(
-        step.tasks[index]->StartDecodeStep(std::span(proposals[index]).first(length)));
-    step.proposed_count += length;
+  for (const auto& proposal : speculator_.SelectProposals(step.proposers, shares_threads)) {
+    sequences.push_back(step.tasks[sequences.size()]->StartDecodeStep(proposal));
+    step.proposed_count += std::ssize(proposal);
   }
   const auto accept_logits = [&step](int index, int position, std::span<const float> logits) {
     step.tasks[index]->AcceptLogits(position, logits);
@@ -74,10 +84,17 @@ void DecodeBatch::StartStep() {
   step.pass.emplace(runtime_, sequences, PassOptions{.on_logits = accept_logits});
 }
 
-std::optional<ExecutorClock::duration> DecodeBatch::RunStage(double thread_count) {
+std::optional<ExecutorClock::duration> DecodeBatch::RunStage(double thread_count,
+                                                             bool allows_drafting) {
   const auto start_time = ExecutorClock::now();
   if (!step_) StartStep();
   Step& step = *step_;
+  if (step.drafting && allows_drafting && step.drafting->Resume() == Progress::kRunnable) {
+    step.compute_time += ExecutorClock::now() - start_time;
+    return std::nullopt;
+  }
+  if (!step.pass)
+    StartPass(step, !was_last_step_exclusive_ || thread_count < runtime_.pool.GetThreadCount());
   // It fails only for a memory error, for which the scheduler ends every task.
   const Result<Progress> progress = step.pass->Resume();
   step.is_blocked = !progress || progress == Progress::kBlocked;
@@ -92,6 +109,7 @@ std::optional<ExecutorClock::duration> DecodeBatch::RunStage(double thread_count
   }
   const auto stage_time = ExecutorClock::now() - start_time;
   step.compute_time += stage_time;
+  step.pass_time += stage_time;
   const auto thread_time = std::chrono::round<std::chrono::nanoseconds>(stage_time * thread_count);
   step.thread_time += thread_time;
   runtime_.decode_time_ns += thread_time.count() / runtime_.pool.GetThreadCount();
@@ -106,13 +124,10 @@ void DecodeBatch::ReportStep(const Step& step) {
   const auto mean_thread_time = step.thread_time / runtime_.pool.GetThreadCount();
   const int session_count = std::ssize(step.tasks);
   const double seconds = std::chrono::duration<double>(mean_thread_time).count();
-  was_last_step_exclusive_ = mean_thread_time == step.compute_time;
-  if (was_last_step_exclusive_)
-    proposal_cost_.RecordStep({session_count, step.proposed_count, seconds});
-  const double proposal_factor =
-      1 + step.proposed_count * proposal_cost_.EstimateRelativeCost(session_count);
-  DecodeStepCompleted report = {session_count,
-                                static_cast<int64_t>(1e6 * seconds / proposal_factor)};
+  was_last_step_exclusive_ = mean_thread_time == step.pass_time;
+  const double plain_seconds = speculator_.RecordStep({session_count, step.proposed_count, seconds},
+                                                      !was_last_step_exclusive_);
+  DecodeStepCompleted report = {session_count, static_cast<int64_t>(1e6 * plain_seconds)};
   if (was_last_step_exclusive_) last_exclusive_step_ = report;
   report.compute_us = std::max(
       report.compute_us, last_exclusive_step_.compute_us * report.session_count /

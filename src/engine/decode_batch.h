@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "engine/sequence_task.h"
-#include "engine/speculation_policy.h"
+#include "engine/speculator.h"
 
 namespace seqsplit {
 
@@ -35,6 +35,9 @@ class DecodeBatch {
 
   void EndTasks(const Status& status);
 
+  // Frees the draft model and the draft contexts that `settings` no longer allow.
+  void SetDraftSettings(DraftSettings settings);
+
   // Returns from when RunStage can continue without a command, or the maximum.
   ExecutorClock::time_point GetWakeTime() const;
 
@@ -46,32 +49,37 @@ class DecodeBatch {
   int GetRowCount() const { return GetSessionCount() + (step_ ? step_->proposed_count : 0); }
 
   // Runs one stage, which takes the time of `thread_count` threads. Returns the time of the step's
-  // stages if this was its last.
-  std::optional<ExecutorClock::duration> RunStage(double thread_count);
+  // stages if this was its last. The draft model runs only with `allows_drafting`.
+  std::optional<ExecutorClock::duration> RunStage(double thread_count, bool allows_drafting);
 
  private:
   struct Step {
     // A removed task stays here until the step ends.
     std::vector<std::shared_ptr<SequenceTask>> tasks;
+    std::vector<TokenProposer*> proposers;  // Of `tasks`.
+    std::optional<Resumable> drafting;      // It precedes the pass.
     std::optional<ForwardPass> pass;
     ExecutorClock::duration compute_time{};
-    ExecutorClock::duration thread_time{};  // The sum over threads.
+    ExecutorClock::duration pass_time{};
+    ExecutorClock::duration thread_time{};  // The pass's sum over threads.
     int proposed_count = 0;
     bool is_blocked = false;
   };
 
+  void AssignDraftModel();
   void StartStep();
+  void StartPass(Step& step, bool shares_threads);
   void ReportStep(const Step& step);
 
   Runtime& runtime_;
   const Executor::EventCallback& emit_event_;
   const int max_proposed_count_;  // For each task and step.
+  Speculator speculator_{runtime_};
   std::map<TaskId, std::shared_ptr<SequenceTask>> tasks_;
   std::set<TaskId> paused_task_ids_;
   std::unique_ptr<Step> step_;
   DecodeStepCompleted last_exclusive_step_;  // The last one that had every thread.
   bool was_last_step_exclusive_ = true;
-  ProposalCost proposal_cost_;
 };
 
 }  // namespace seqsplit

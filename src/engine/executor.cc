@@ -58,6 +58,16 @@ class Executor::Loop {
     wakeup_.notify_one();
   }
 
+  void SetDraftSettings(DraftSettings settings) {
+    {
+      const std::lock_guard lock(mutex_);
+      if (settings == draft_settings_) return;
+      draft_settings_ = std::move(settings);
+      has_new_draft_settings_ = has_commands_ = has_urgent_commands_ = true;
+    }
+    wakeup_.notify_one();
+  }
+
   Status GetMemoryStatus() const { return scheduler_.GetMemoryStatus(); }
 
  private:
@@ -74,6 +84,7 @@ class Executor::Loop {
     while (true) {
       const bool made_progress = scheduler_.RunNextStage();
       if (made_progress && !has_commands_) continue;
+      std::optional<DraftSettings> draft_settings;
       {
         std::unique_lock lock(mutex_);
         const auto wake_time =
@@ -82,8 +93,10 @@ class Executor::Loop {
         if (pause_count_ > 0) WaitForPauseEnd(lock);
         if (is_stopping_) return;
         commands.swap(commands_);
+        if (std::exchange(has_new_draft_settings_, false)) draft_settings = draft_settings_;
         has_commands_ = has_urgent_commands_ = false;
       }
+      if (draft_settings) scheduler_.SetDraftSettings(*std::move(draft_settings));
       for (ExecutorCommand& command : commands) scheduler_.HandleCommand(std::move(command));
       commands.clear();
     }
@@ -93,6 +106,8 @@ class Executor::Loop {
   std::condition_variable wakeup_;
   // Written under mutex_.
   std::vector<ExecutorCommand> commands_;
+  DraftSettings draft_settings_;
+  bool has_new_draft_settings_ = false;
   bool is_stopping_ = false;
   int pause_count_ = 0;
   PauseBudget pause_budget_;
@@ -115,6 +130,10 @@ Status Executor::GetMemoryStatus() const { return loop_->GetMemoryStatus(); }
 std::shared_ptr<void> Executor::AcquirePause() {
   loop_->ChangePauseCount(1);
   return {loop_.get(), [](Loop* loop) { loop->ChangePauseCount(-1); }};
+}
+
+void Executor::SetDraftSettings(DraftSettings settings) {
+  loop_->SetDraftSettings(std::move(settings));
 }
 
 void Executor::Submit(ExecutorCommand command) { loop_->Submit(std::move(command)); }

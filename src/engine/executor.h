@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "engine/draft_settings.h"
 #include "engine/task.h"
 
 namespace seqsplit {
@@ -17,12 +18,11 @@ class Executor {
   // Runs on one of those threads at a time, in event order. It must not block; it may call Submit.
   using EventCallback = std::function<void(ExecutorEvent)>;
 
-  static constexpr int kMaxProposedTokenCount = 11;
+  static constexpr int kMaxProposedTokenCount = 15;
 
   // `model` must outlive the executor. With `reserved_bytes` (see ComputeEngineReserveBytes), it
   // makes that much memory resident now, and keeps no more than that between tasks. A decode step
-  // verifies up to `max_proposed_count` tokens of each task from prompt lookup, which changes no
-  // bit.
+  // verifies up to `max_proposed_count` proposed tokens of each task, which changes no bit.
   Executor(const Model& model, int thread_count, EventCallback on_event,
            std::optional<int64_t> reserved_bytes = std::nullopt,
            int max_proposed_count = kMaxProposedTokenCount);
@@ -38,6 +38,10 @@ class Executor {
   // Leaves the CPUs to a passage selection until the result is destroyed, within the limits of a
   // PauseBudget. The executor must outlive the result. Thread-safe, and never waits.
   std::shared_ptr<void> AcquirePause();
+
+  // Replaces the draft model and its limits, which are initially empty. Thread-safe. It takes
+  // effect within a few milliseconds, and does nothing if `settings` are unchanged.
+  void SetDraftSettings(DraftSettings settings);
 
   // Fails with kDataCorrupt once weights or cached rows have failed a checksum. From then on every
   // task ends with that error, and no chunk or token is emitted. Thread-safe.

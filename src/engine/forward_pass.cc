@@ -91,6 +91,10 @@ ForwardPass::ForwardPass(Runtime& runtime, std::span<const PassSequence> sequenc
     for (int offset = 0; offset < std::ssize(sequence.tokens); ++offset) {
       origins_.push_back(
           {sequence.cache, sequence.first_position + offset, sequence.tokens[offset]});
+      if (const TokenTree* tree = sequence.tree) {
+        RowOrigin& origin = origins_.back();
+        origin.rope_position = tree->GetPosition(origin.position - tree->GetRootPosition());
+      }
     }
   }
   buffers_ = runtime.memory.AcquirePassBuffers(std::ssize(origins_));
@@ -182,7 +186,8 @@ void ForwardPass::AddQueries(const SequenceRows& sequence, int layer, int kv_hea
       runtime_.shape.GetQuerySize(layer) / runtime_.shape.GetKvHeadCount(layer);
   attention.AddQueries(
       *sequence.input.cache, kv_head, sequence.GetFirstPosition(),
-      GetQueries(sequence, layer).SliceColumns(kv_head * column_count, column_count));
+      GetQueries(sequence, layer).SliceColumns(kv_head * column_count, column_count),
+      sequence.input.tree);
 }
 
 void ForwardPass::DistributeQueries(int layer, AttentionBatch& attention) {

@@ -39,6 +39,9 @@ struct PassSequence {
   std::span<const TokenId> tokens;  // Not empty, and inside the vocabulary and the context limit.
   int first_logit_position = std::numeric_limits<int>::max();
   RemoteAttention* remote_attention = nullptr;
+  // If set, the rows are its last nodes, the positions are those at which they are stored, and
+  // `remote_attention` is null.
+  TokenTree* tree = nullptr;
 };
 
 enum class TensorKind : uint8_t {

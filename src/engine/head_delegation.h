@@ -23,6 +23,8 @@ class HeadDelegation : public RemoteAttention {
   // Ignores anything but the reply to the pending query.
   void AcceptReply(const SharedBytes& bytes);
 
+  bool HasHeads() const { return assignment_.has_value(); }
+
   // Returns when the pending query times out.
   ExecutorClock::time_point GetDeadline() const;
 

@@ -48,7 +48,7 @@ void RotateQueries(const Runtime& runtime, int layer, int kv_head, const BatchRo
     PrefetchLaterRow(queries, row);
     const std::span<float> heads = queries.GetRow(row);
     NormalizeHeads(heads, runtime.model.weights.layers[layer].query_norm, config.norm_epsilon);
-    if (has_rope) runtime.GetRope(layer).RotateHeads(rows.origins[row].position, heads);
+    if (has_rope) runtime.GetRope(layer).RotateHeads(rows.origins[row].rope_position, heads);
     RotateHadamard(heads);
   }
 }
@@ -71,7 +71,7 @@ void RotateAndCacheRows(const Runtime& runtime, int layer, int kv_head, const Ba
     const std::span<float> key = keys.GetRow(row);
     NormalizeHeads(key, weights.key_norm, config.norm_epsilon);
     NormalizeHeads(values.GetRow(row), weights.value_norm, config.norm_epsilon);
-    if (has_rope) runtime.GetRope(layer).RotateHeads(origin.position + row, key);
+    if (has_rope) runtime.GetRope(layer).RotateHeads(rows.origins[row].rope_position, key);
     if (const std::vector<float>& offset = runtime.key_offsets[layer]; !offset.empty()) {
       for (int index = 0; index < head_size; ++index) {
         key[index] -= offset[kv_head * head_size + index];
@@ -149,7 +149,7 @@ void ProjectQkv(Runtime& runtime, int layer, const BatchRows& rows, Projection p
     if (has_keys) RotateAndCacheRows(runtime, layer, task % head_count, part);
     const RopeTable& rope = runtime.GetRope(layer);
     const auto is_row_intact = [&](const RowOrigin& origin) {
-      return rope.IsIntact(origin.position);
+      return rope.IsIntact(origin.rope_position);
     };
     runtime.integrity.RecordCheck(std::ranges::all_of(part.origins, is_row_intact), "a RoPE table");
   });

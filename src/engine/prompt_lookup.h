@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,41 +9,37 @@
 
 namespace seqsplit {
 
-struct ProposedToken {
-  TokenId token_id = 0;
-  double probability = 0;  // That this token and all proposed before it are generated.
+// For match lengths 1, 2 to 3, 4 to 7, 8 to 15, and 16 or more.
+inline constexpr int kMatchLengthClassCount = 5;
+
+struct LookupMatch {
+  TokenId token_id = 0;  // It followed the match.
+  int length_class = 0;
+  double hit_rate = 0;
 };
 
 // Predicts that a sequence continues as it did after the longest earlier match of its end. It
 // learns how often that holds in this sequence from every token, proposed or not. Not thread-safe.
 class PromptLookup {
  public:
-  explicit PromptLookup(std::span<const TokenId> tokens);
+  explicit PromptLookup(std::span<const TokenId> tokens) : tokens_(tokens.begin(), tokens.end()) {}
+
+  std::span<const TokenId> GetTokens() const { return tokens_; }
 
   void AppendToken(TokenId token_id);
 
-  // Returns `max_count` tokens, or none if the last token has not occurred before.
-  std::vector<ProposedToken> ProposeTokens(int max_count) const;
+  // Predicts the token after the sequence and `continuation`, unless their last token is new. It
+  // leaves the sequence unchanged, but invalidates the result of GetTokens.
+  std::optional<LookupMatch> PredictToken(std::span<const TokenId> continuation = {});
 
  private:
-  static constexpr int kMaxMatchLength = 16;
-  // Match lengths 1, 2 to 3, 4 to 7, 8 to 15, and 16.
-  static constexpr int kLengthClassCount = 5;
-
   struct Outcomes {
     double hit_count = 0;
     double trial_count = 0;
   };
 
-  void ExtendMatches(TokenId token_id);
-  double EstimateHitRate(int match_length) const;
-
   std::vector<TokenId> tokens_;
-  // Element i is the length of the common suffix of tokens_ and its first i tokens.
-  std::vector<uint8_t> match_lengths_;
-  int match_length_ = 0;
-  int match_end_ = 0;  // The index of the predicted token, if match_length_ > 0.
-  std::array<Outcomes, kLengthClassCount> outcomes_{};
+  std::array<Outcomes, kMatchLengthClassCount> outcomes_{};
 };
 
 }  // namespace seqsplit

@@ -21,6 +21,7 @@ struct RowOrigin {
   KvCache* cache = nullptr;
   int position = 0;
   TokenId token_id = 0;
+  int rope_position = position;  // It differs only in a TokenTree.
 };
 
 // Consecutive rows of a batch.

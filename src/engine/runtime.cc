@@ -38,9 +38,17 @@ std::vector<std::vector<float>> ComputeKeyOffsets(const Runtime& runtime) {
 }  // namespace
 
 Runtime::Runtime(const Model& model, int thread_count)
+    : Runtime(model, std::make_unique<ThreadPool>(thread_count)) {}
+
+Runtime::Runtime(const Model& model, std::unique_ptr<ThreadPool> new_pool)
+    : Runtime(model, *new_pool) {
+  owned_pool = std::move(new_pool);
+}
+
+Runtime::Runtime(const Model& model, ThreadPool& shared_pool)
     : model(model),
       shape(model.config.shape),
-      pool(thread_count),
+      pool(shared_pool),
       rope(model.config.rope.frequencies, shape.max_position_count),
       window_rope(model.config.window_rope.frequencies, shape.max_position_count),
       key_offsets(ComputeKeyOffsets(*this)),

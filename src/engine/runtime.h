@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "engine/memory_integrity.h"
@@ -17,6 +18,8 @@ namespace seqsplit {
 // at a time. It must outlive those computations, and `model` must outlive it.
 struct Runtime {
   Runtime(const Model& model, int thread_count);
+  // For a second model on the same threads. `shared_pool` must outlive it.
+  Runtime(const Model& model, ThreadPool& shared_pool);
 
   // Calls run_item(index) on the pool for the indices from `next_index` up to `item_count`, until
   // should_yield() is true. Advances `next_index` by at least one, and returns whether it is done.
@@ -39,7 +42,8 @@ struct Runtime {
 
   const Model& model;
   const ModelShape& shape;
-  ThreadPool pool;
+  std::unique_ptr<ThreadPool> owned_pool;  // Null if the pool is shared.
+  ThreadPool& pool;
   const RopeTable rope;
   const RopeTable window_rope;
   // For each layer, empty or a vector that is subtracted from every key. The softmax does not
@@ -55,6 +59,9 @@ struct Runtime {
   // Called by whoever runs a pass to its end, before each resumption. It may block, and its error
   // ends the pass.
   std::function<Status()> wait_until_runnable = [] { return Status(); };
+
+ private:
+  Runtime(const Model& model, std::unique_ptr<ThreadPool> new_pool);
 };
 
 }  // namespace seqsplit

@@ -57,7 +57,9 @@ SequenceTask::SequenceTask(Runtime& runtime, StartTask command, std::vector<Toke
       tokens_(std::move(tokens)),
       cache_(runtime, DecodePlan(command_.header->plan()), command_.range.begin),
       delegation_(command_.task_id, runtime.shape, cache_, emit_event),
-      lookup_(std::span(tokens_).first(command_.generates ? tokens_.size() : 0)) {
+      proposer_(std::span(tokens_).first(command_.generates ? tokens_.size() : 0),
+                static_cast<int>(command_.known_tokens.size()),
+                BuildSamplingRequest(command_.header->sampling())) {
   if (!command_.generates) return;
   cache_.SetContextStorage(ContextStorage::kEncoded);
   if (command_.header->sampling().has_grammar()) {
@@ -152,19 +154,30 @@ Resumable SequenceTask::RunPrefill() {
   co_return Status();
 }
 
-std::vector<ProposedToken> SequenceTask::ProposeTokens(int max_count) const {
-  return lookup_.ProposeTokens(std::min(max_count, generator_->CountRemainingTokens() - 1));
+void SequenceTask::StartProposal(int max_count) {
+  // A head server computes only consecutive positions.
+  proposer_.StartStep({.max_proposed_count = max_count,
+                       .allows_branches = !delegation_.HasHeads(),
+                       .remaining_token_count = generator_->CountRemainingTokens()});
 }
 
 PassSequence SequenceTask::StartDecodeStep(std::span<const ProposedToken> proposal) {
   cache_.DecodeNextEncodedLayer();
   new_tokens_.clear();
-  step_tokens_ = {tokens_.back()};
-  for (const ProposedToken& proposed : proposal) step_tokens_.push_back(proposed.token_id);
-  proposal_logits_.resize(proposal.size());
-  pending_logits_count_ = std::ssize(step_tokens_);
   const int position = std::ssize(tokens_) - 1;
-  return {&cache_, position, step_tokens_, position, &delegation_};
+  step_tree_.Reset(position);
+  accepted_node_index_ = step_tree_.AddNode(-1, tokens_.back());
+  for (const ProposedToken& proposed : proposal)
+    step_tree_.AddNode(proposed.parent_row, proposed.token_id);
+  proposal_logits_.resize(proposal.size());
+  pending_logits_count_ = step_tree_.GetNodeCount();
+  PassSequence sequence = {&cache_, position, step_tree_.GetTokens(), position};
+  if (step_tree_.HasBranches()) {
+    sequence.tree = &step_tree_;
+  } else {
+    sequence.remote_attention = &delegation_;
+  }
+  return sequence;
 }
 
 void SequenceTask::AcceptLogits(int position, std::span<const float> logits) {
@@ -184,13 +197,17 @@ void SequenceTask::AcceptLogits(int position, std::span<const float> logits) {
 // The cache rows of rejected tokens stay until a later step overwrites them. No query attends to a
 // later position than its own, and only blocks of accepted rows are emitted.
 void SequenceTask::VerifyProposal() {
-  for (size_t index = 0; index < proposal_logits_.size(); ++index) {
-    if (!HasMoreTokens() || new_tokens_.back().token_id() != step_tokens_[index + 1]) return;
-    new_tokens_.push_back(generator_->GenerateToken(proposal_logits_[index]));
+  while (HasMoreTokens()) {
+    const int child_index =
+        step_tree_.FindChild(accepted_node_index_, new_tokens_.back().token_id());
+    if (child_index < 0) return;
+    accepted_node_index_ = child_index;
+    new_tokens_.push_back(generator_->GenerateToken(proposal_logits_[child_index - 1]));
   }
 }
 
 void SequenceTask::CompleteDecodeStep() {
+  if (step_tree_.HasBranches()) step_tree_.CommitPath(accepted_node_index_);
   for (wire::Token& token : new_tokens_) {
     const int row_end = std::ssize(tokens_);
     EmitToken(std::move(token));
@@ -212,7 +229,7 @@ void SequenceTask::EmitOutputs(int layer) {
 void SequenceTask::EmitToken(wire::Token token) {
   tokens_.push_back(token.token_id());
   emit_event_(TokenProduced{GetId(), std::move(token)});
-  lookup_.AppendToken(tokens_.back());
+  proposer_.AppendToken(tokens_.back());
 }
 
 }  // namespace seqsplit

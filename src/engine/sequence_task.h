@@ -8,8 +8,9 @@
 #include "engine/forward_pass.h"
 #include "engine/head_delegation.h"
 #include "engine/kv_cache.h"
-#include "engine/prompt_lookup.h"
 #include "engine/token_generator.h"
+#include "engine/token_proposer.h"
+#include "engine/token_tree.h"
 
 namespace seqsplit {
 
@@ -38,11 +39,13 @@ class SequenceTask : public ExecutorTask {
   TaskId GetId() const { return command_.task_id; }
   bool HasMoreTokens() const { return generator_ && !generator_->IsFinished(); }
 
-  // Returns at most `max_count` predictions of the next tokens. Requires HasMoreTokens().
-  std::vector<ProposedToken> ProposeTokens(int max_count) const;
+  TokenProposer& GetProposer() { return proposer_; }
+  // Starts the proposer's step, for at most `max_count` tokens. Requires HasMoreTokens().
+  void StartProposal(int max_count);
 
   // A decode step: run this sequence, pass its logits to AcceptLogits, and call CompleteDecodeStep.
-  // It generates one token, and one more for each leading token of `proposal` that it generates.
+  // It generates one token, and one more for each token on the path of `proposal` that it
+  // generates.
   PassSequence StartDecodeStep(std::span<const ProposedToken> proposal);
   // May run on any pool thread, for different positions at once.
   void AcceptLogits(int position, std::span<const float> logits);
@@ -68,9 +71,10 @@ class SequenceTask : public ExecutorTask {
   std::vector<wire::Token> new_tokens_;  // Generated, but not emitted.
   std::atomic<int> mismatched_token_index_ = -1;
 
-  PromptLookup lookup_;
-  std::vector<TokenId> step_tokens_;                 // The last token, then the proposed ones.
-  std::vector<std::vector<float>> proposal_logits_;  // At each proposed token's position.
+  TokenProposer proposer_;
+  TokenTree step_tree_{runtime_, cache_};  // The last token, then the proposed ones.
+  int accepted_node_index_ = 0;
+  std::vector<std::vector<float>> proposal_logits_;  // By proposed token.
   std::atomic<int> pending_logits_count_ = 0;
 
   int completed_layer_count_ = 0;

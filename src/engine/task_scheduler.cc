@@ -107,6 +107,11 @@ void TaskScheduler::HandleCommand(ExecutorCommand command) {
              command);
 }
 
+void TaskScheduler::SetDraftSettings(DraftSettings settings) {
+  PauseBackgroundDecode();
+  decode_batch_.SetDraftSettings(std::move(settings));
+}
+
 ExecutorClock::time_point TaskScheduler::GetEntryWakeTime() const {
   auto wake_time = ExecutorClock::time_point::max();
   for (const auto& [task_id, entry] : entries_) {
@@ -145,7 +150,9 @@ bool TaskScheduler::RunNextStage() {
     throttle_.EndGrant();
     decode_yield_time_ = ExecutorClock::time_point::max();
     if (ExecutorClock::now() < decode_batch_.GetWakeTime()) return false;
-    RunDecodeStage(pool_thread_count);
+    // A drafted step has many rows, which would delay an urgent prefill once its chunks arrive.
+    RunDecodeStage(pool_thread_count,
+                   std::ranges::none_of(std::views::values(entries_), &Entry::is_urgent));
     return true;
   }
 
@@ -202,8 +209,8 @@ TaskScheduler::DecodeGrant TaskScheduler::GrantDecodeThreads() {
   return grant;
 }
 
-void TaskScheduler::RunDecodeStage(double thread_cost) {
-  if (const auto step_time = decode_batch_.RunStage(thread_cost)) {
+void TaskScheduler::RunDecodeStage(double thread_cost, bool allows_drafting) {
+  if (const auto step_time = decode_batch_.RunStage(thread_cost, allows_drafting)) {
     throttle_.RecordCompletedStep(ExecutorClock::now(), *step_time);
   }
 }

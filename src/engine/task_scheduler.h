@@ -37,6 +37,7 @@ class TaskScheduler {
   Status GetMemoryStatus() const { return runtime_.integrity.GetStatus(); }
 
   void HandleCommand(ExecutorCommand command);
+  void SetDraftSettings(DraftSettings settings);
 
   // Runs one stage of one task or of the decode batch. Returns false if nothing is runnable.
   bool RunNextStage();
@@ -73,7 +74,7 @@ class TaskScheduler {
   // Returns the threads of the next decode stage beside a runnable prefill, and sets
   // decode_yield_time_.
   DecodeGrant GrantDecodeThreads();
-  void RunDecodeStage(double thread_cost);
+  void RunDecodeStage(double thread_cost, bool allows_drafting = false);
   void RunBackgroundDecode(DecodeGrant grant);
   // Waits for the end of the background task's stage.
   void PauseBackgroundDecode();

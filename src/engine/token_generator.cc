@@ -60,6 +60,14 @@ Status ValidateGeneration(const wire::ResponseHeader& header) {
   return {};
 }
 
+SamplingRequest BuildSamplingRequest(const wire::SamplingSettings& sampling) {
+  return {.temperature = sampling.temperature(),
+          .top_k = sampling.top_k(),
+          .top_p = sampling.top_p(),
+          .min_p = sampling.min_p(),
+          .seed = sampling.seed()};
+}
+
 MatcherResult BuildMatcher(const Tokenizer& tokenizer, const wire::ResponseHeader& header,
                            std::span<const wire::Token> known_tokens) {
   if (!header.sampling().has_grammar()) return std::nullopt;
@@ -104,12 +112,8 @@ TokenGenerator::TokenGenerator(const Model& model, const wire::ResponseHeader& h
 
 wire::Token TokenGenerator::GenerateToken(std::span<const float> logits) {
   const wire::SamplingSettings& sampling = header_.sampling();
-  SamplingRequest request = {.temperature = sampling.temperature(),
-                             .top_k = sampling.top_k(),
-                             .top_p = sampling.top_p(),
-                             .min_p = sampling.min_p(),
-                             .seed = sampling.seed(),
-                             .position = header_.prompt_tokens_size() + token_count_};
+  SamplingRequest request = BuildSamplingRequest(sampling);
+  request.position = header_.prompt_tokens_size() + token_count_;
   std::vector<TokenId> excluded_tokens;
   std::ranges::copy(tokenizer_.GetSuppressedTokens(), std::back_inserter(excluded_tokens));
   if (token_count_ < sampling.min_tokens()) {

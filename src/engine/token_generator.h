@@ -21,6 +21,9 @@ inline std::span<const TokenId> GetPromptTokens(const wire::ResponseHeader& head
 // kInvalidArgument.
 Status ValidateGeneration(const wire::ResponseHeader& header);
 
+// Returns a request without a position or excluded tokens.
+SamplingRequest BuildSamplingRequest(const wire::SamplingSettings& sampling);
+
 using MatcherResult = Result<std::optional<GrammarMatcher>>;
 
 // Returns the state of the header's grammar after `known_tokens`, or nothing if it has no grammar.

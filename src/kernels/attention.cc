@@ -160,6 +160,17 @@ void AttentionState::Fold(std::span<const KvBlock> blocks) {
   were_blocks_intact_ &= GetKernelTable().fold_blocks(queries_, blocks, softmax_);
 }
 
+void AttentionState::CopyTokenSoftmax(const AttentionState& source, int token_index) {
+  const int count = queries_.group_size;
+  const int first_query = token_index * count;
+  std::copy_n(source.softmax_.references, count, softmax_.references + first_query);
+  std::copy_n(source.softmax_.denominators, count, softmax_.denominators + first_query);
+  std::copy_n(source.softmax_.skipped_bounds, count, softmax_.skipped_bounds + first_query);
+  std::copy_n(source.softmax_.numerators, count * queries_.head_size,
+              &softmax_.numerators[first_query * queries_.head_size]);
+  were_blocks_intact_ &= source.were_blocks_intact_;
+}
+
 void AttentionState::Finish(MatrixView<float> output) const {
   const int head_size = queries_.head_size;
   for (int query = 0; query < queries_.query_count; ++query) {

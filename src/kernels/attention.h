@@ -42,6 +42,9 @@ class AttentionState {
   // skipped for a query if it and all blocks skipped before it are negligible beside those folded.
   void Fold(std::span<const KvBlock> blocks);
 
+  // Replaces what one token has folded with what `source` has, which has only that token.
+  void CopyTokenSoftmax(const AttentionState& source, int token_index);
+
   // Writes the attention output, in the shape of `queries`. At least one row has been folded. The
   // state is unchanged, so more blocks may follow.
   void Finish(MatrixView<float> output) const;

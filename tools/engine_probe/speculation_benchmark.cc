@@ -1,5 +1,5 @@
-// Times the answers to questions about a document, without and with prompt lookup, and checks that
-// their tokens are equal.
+// Times the answers to questions about a document with plain decoding, with prompt lookup and with
+// a draft model, and checks that their tokens are equal.
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "cli/model_options.h"
 #include "engine/executor.h"
+#include "model/draft_model.h"
 #include "probe_main.h"
 
 namespace seqsplit {
@@ -19,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 
 struct Options {
   ModelOptions model;
+  std::string draft_model_name;
   std::string document_path;
   std::vector<std::string> questions;
   size_t byte_count = 7000;
@@ -27,6 +29,13 @@ struct Options {
   int session_count = 1;
   int round_count = 3;
   float temperature = 0;
+  bool skips_plain_decoding = false;
+};
+
+struct Method {
+  std::string name;
+  int max_proposed_count = Executor::kMaxProposedTokenCount;
+  DraftSettings draft;
 };
 
 struct Answers {
@@ -60,7 +69,7 @@ int GetContextEnd(const wire::ResponseHeader& header) {
 }
 
 // Runs `commands`, of which `task_count` start a task, on a new executor.
-Status RunCommands(const Model& model, const Options& options, int max_proposed_count,
+Status RunCommands(const Model& model, const Options& options, const Method& method,
                    std::vector<ExecutorCommand> commands, int task_count,
                    const Executor::EventCallback& on_event) {
   Status status;
@@ -71,7 +80,8 @@ Status RunCommands(const Model& model, const Options& options, int max_proposed_
     if (!end->status) status = end->status;
     tasks_ended.count_down();
   };
-  Executor executor(model, options.model.thread_count, handle_event, {}, max_proposed_count);
+  Executor executor(model, options.model.thread_count, handle_event, {}, method.max_proposed_count);
+  executor.SetDraftSettings(method.draft);
   for (ExecutorCommand& command : commands) executor.Submit(std::move(command));
   tasks_ended.wait();
   return status;
@@ -79,7 +89,7 @@ Status RunCommands(const Model& model, const Options& options, int max_proposed_
 
 Result<Answers> GenerateAnswers(const Model& model, const Options& options,
                                 wire::ResponseHeader header,
-                                const std::vector<ChunkProduced>& context, int max_proposed_count) {
+                                const std::vector<ChunkProduced>& context, const Method& method) {
   std::vector<ExecutorCommand> commands;
   for (TaskId task_id = 0; std::cmp_less(task_id, options.session_count); ++task_id) {
     header.mutable_sampling()->set_seed(task_id);
@@ -111,12 +121,13 @@ Result<Answers> GenerateAnswers(const Model& model, const Options& options,
       step_token_count = 0;
     }
   };
-  SEQSPLIT_RETURN_IF_ERROR(RunCommands(model, options, max_proposed_count, std::move(commands),
+  SEQSPLIT_RETURN_IF_ERROR(RunCommands(model, options, method, std::move(commands),
                                        options.session_count, record_event));
   return answers;
 }
 
-Status TimeQuestion(const Model& model, const Options& options, const std::string& text) {
+Status TimeQuestion(const Model& model, const Options& options, std::span<const Method> methods,
+                    const std::string& text) {
   SEQSPLIT_ASSIGN_OR_RETURN(const wire::ResponseHeader header, BuildHeader(model, options, text));
   const TokenRange range = {0, GetContextEnd(header)};
   const StartTask prefill = {.header = std::make_shared<wire::ResponseHeader>(header),
@@ -126,37 +137,55 @@ Status TimeQuestion(const Model& model, const Options& options, const std::strin
   const auto store_chunk = [&](const ExecutorEvent& event) {
     if (const auto* chunk = std::get_if<ChunkProduced>(&event)) context.push_back(*chunk);
   };
-  SEQSPLIT_RETURN_IF_ERROR(RunCommands(model, options, 0, {prefill}, 1, store_chunk));
+  SEQSPLIT_RETURN_IF_ERROR(RunCommands(model, options, {}, {prefill}, 1, store_chunk));
+  std::vector<std::string> expected_tokens;
   for (int round = 0; round < options.round_count; ++round) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const Answers plain,
-                              GenerateAnswers(model, options, header, context, 0));
-    SEQSPLIT_ASSIGN_OR_RETURN(
-        const Answers speculative,
-        GenerateAnswers(model, options, header, context, Executor::kMaxProposedTokenCount));
-    if (plain.serialized_tokens != speculative.serialized_tokens) {
-      return MakeError(ErrorCode::kDataCorrupt, "prompt lookup changed a token");
+    for (const Method& method : methods) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const Answers answers,
+                                GenerateAnswers(model, options, header, context, method));
+      if (expected_tokens.empty()) {
+        expected_tokens = answers.serialized_tokens;
+        fmt::print("{} prompt tokens, {} answer tokens: {:?}\n", header.prompt_tokens_size(),
+                   answers.first_session_tokens.size(),
+                   model.tokenizer.DecodeTokens(answers.first_session_tokens));
+      }
+      if (answers.serialized_tokens != expected_tokens)
+        return MakeError(ErrorCode::kDataCorrupt, "the method {} changed a token", method.name);
+      fmt::print("  {:6} {:5.1f} tokens/s a session, {:.2f} tokens a step\n", method.name,
+                 answers.token_count / answers.session_seconds,
+                 1.0 * answers.token_count / answers.session_step_count);
     }
-    if (round == 0) {
-      fmt::print("{} prompt tokens, {} answer tokens: {:?}\n", header.prompt_tokens_size(),
-                 plain.first_session_tokens.size(),
-                 model.tokenizer.DecodeTokens(plain.first_session_tokens));
-    }
-    const double plain_rate = plain.token_count / plain.session_seconds;
-    const double rate = speculative.token_count / speculative.session_seconds;
-    fmt::print("  {:.1f} -> {:.1f} tokens/s a session ({:.2f} times), {:.2f} tokens a step\n",
-               plain_rate, rate, rate / plain_rate,
-               1.0 * speculative.token_count / speculative.session_step_count);
   }
   return {};
 }
 
+Result<std::vector<Method>> ListMethods(const Model& model, const Options& options) {
+  std::vector<Method> methods;
+  if (!options.skips_plain_decoding) methods.push_back({.name = "plain", .max_proposed_count = 0});
+  methods.push_back({.name = "lookup"});
+  if (options.draft_model_name.empty()) return methods;
+  LoadOptions load_options = options.model.GetLoadOptions();
+  load_options.weight_bit_count = kDraftWeightBitCount;
+  SEQSPLIT_ASSIGN_OR_RETURN(auto draft_model, LoadModel(options.draft_model_name, load_options));
+  if (!CanDraftTokens(*draft_model, model)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--draft-model {} has another vocabulary, or too few positions",
+                     options.draft_model_name);
+  }
+  methods.push_back({.name = "draft",
+                     .draft = {std::move(draft_model), kMaxDraftSessionCount,
+                               std::make_shared<DraftCounters>()}});
+  return methods;
+}
+
 Status RunBenchmark(const Options& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto model, options.model.Load());
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto methods, ListMethods(*model, options));
   SEQSPLIT_ASSIGN_OR_RETURN(std::string document, ReadFile(options.document_path));
   document = document.substr(0, document.find('\n', options.byte_count));
   for (const std::string& question : options.questions) {
     SEQSPLIT_RETURN_IF_ERROR(
-        TimeQuestion(*model, options, fmt::format("{}\n\n{}", document, question)));
+        TimeQuestion(*model, options, methods, fmt::format("{}\n\n{}", document, question)));
   }
   return {};
 }
@@ -166,8 +195,10 @@ Status RunBenchmark(const Options& options) {
 
 int main(int argument_count, char** arguments) {
   seqsplit::Options options;
-  CLI::App parser("Time decode without and with prompt lookup");
+  CLI::App parser("Time decode without and with speculation");
   options.model.AddOptions(parser);
+  parser.add_option("--draft-model", options.draft_model_name, "Name or directory");
+  parser.add_flag("--skip-plain", options.skips_plain_decoding, "Start with prompt lookup");
   parser.add_option("document", options.document_path, "Text of at least 64 tokens")->required();
   parser.add_option("questions", options.questions)->required();
   parser.add_option("--bytes", options.byte_count,

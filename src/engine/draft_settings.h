@@ -21,8 +21,7 @@ struct DraftSettings {
   // How many sessions may each hold CountDraftSessionBytes.
   int max_session_count = 0;
   std::shared_ptr<DraftCounters> counters;  // Required with `model`.
-  // False keeps the draft model's costs at their priors, so that it drafts even if it is as slow as
-  // the main model. For tests.
+  // False keeps every cost at its prior, so that a test's steps do not depend on timing.
   bool measures_costs = true;
 
   bool operator==(const DraftSettings&) const = default;

@@ -24,6 +24,7 @@ class ExecutorHarness {
 
   void Submit(ExecutorCommand command) { executor_.Submit(std::move(command)); }
   std::shared_ptr<void> AcquirePause() { return executor_.AcquirePause(); }
+  void SetDraftSettings(DraftSettings settings) { executor_.SetDraftSettings(std::move(settings)); }
 
   // Starts `range` with every output that it can produce. The last range of a response generates.
   void StartRange(TaskId task_id, const SharedHeader& header, TokenRange range,

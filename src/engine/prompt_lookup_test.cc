@@ -7,17 +7,16 @@ namespace {
 
 using Tokens = std::vector<TokenId>;
 
-Tokens ListProposedTokens(const PromptLookup& lookup, int max_count) {
+Tokens ListProposedTokens(PromptLookup lookup, int max_count) {
   Tokens tokens;
-  for (const ProposedToken& proposed : lookup.ProposeTokens(max_count)) {
-    tokens.push_back(proposed.token_id);
-  }
+  while (std::ssize(tokens) < max_count)
+    tokens.push_back(lookup.PredictToken(tokens).value().token_id);
   return tokens;
 }
 
 TEST(PromptLookupTest, ProposesNothingWithoutMatch) {
-  EXPECT_TRUE(PromptLookup(Tokens{}).ProposeTokens(3).empty());
-  EXPECT_TRUE(PromptLookup(Tokens{1, 2, 3}).ProposeTokens(3).empty());
+  EXPECT_FALSE(PromptLookup(Tokens{}).PredictToken());
+  EXPECT_FALSE(PromptLookup(Tokens{1, 2, 3}).PredictToken());
 }
 
 TEST(PromptLookupTest, PrefersLongestThenMostFrequentThenLatestMatch) {
@@ -39,12 +38,15 @@ TEST(PromptLookupTest, ProbabilityFollowsOutcomes) {
     lookup.AppendToken(token_id);
     lookup.AppendToken(0);
   }
-  EXPECT_LT(lookup.ProposeTokens(1).at(0).probability, 0.05);
+  EXPECT_LT(lookup.PredictToken().value().hit_rate, 0.05);
   for (TokenId token_id = 1; token_id <= 30; ++token_id) {
     lookup.AppendToken(token_id);
     lookup.AppendToken(0);
   }
-  EXPECT_GT(lookup.ProposeTokens(8).at(7).probability, 0.8);
+  double probability = 1;
+  for (int count = 0; count < 8; ++count)
+    probability *= lookup.PredictToken(ListProposedTokens(lookup, count)).value().hit_rate;
+  EXPECT_GT(probability, 0.8);
 }
 
 }  // namespace

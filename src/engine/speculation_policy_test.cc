@@ -17,7 +17,8 @@ std::vector<int> SelectLengths(const std::vector<double>& hit_rates) {
   std::vector<std::vector<ProposedToken>> proposals(hit_rates.size());
   std::ranges::transform(hit_rates, proposals.begin(), BuildProposal);
   return SelectProposalLengths(proposals,
-                               ProposalCost().EstimateRelativeCost(std::ssize(hit_rates)));
+                               {ProposalCost().EstimateRelativeCost(std::ssize(hit_rates))})
+      .lengths;
 }
 
 TEST(SpeculationPolicyTest, LengthFollowsHitRate) {
@@ -57,6 +58,21 @@ TEST(SpeculationPolicyTest, CostReturnsToItsPriorWithoutProposals) {
   EXPECT_GT(cost.EstimateRelativeCost(1), 2 * prior);
   for (int step = 0; step < 300; ++step) cost.RecordStep({1, 0, 0.1});
   EXPECT_NEAR(cost.EstimateRelativeCost(1), prior, 0.1 * prior);
+}
+
+TEST(SpeculationPolicyTest, SpeedupIncludesTheDraftingTime) {
+  const Proposals proposals = {{{0, 0.8}, {0, 0.01}}};
+  EXPECT_DOUBLE_EQ(SelectProposalLengths(proposals, {0.1, 0.4}).speedup, 1.8 / 1.5);
+}
+
+TEST(SpeculationPolicyTest, DraftCostFollowsSamplesButNotOnePreemptedPass) {
+  DraftCost cost(0.1);
+  cost.RecordSample(50);
+  EXPECT_LT(cost.GetUnitCost(), 0.15);
+  for (int pass = 0; pass < 40; ++pass) cost.RecordSample(1);
+  EXPECT_NEAR(cost.GetUnitCost(), 1, 0.05);
+  for (int step = 0; step < 3000; ++step) cost.DecayToPrior();
+  EXPECT_NEAR(cost.GetUnitCost(), 0.1, 0.01);
 }
 
 }  // namespace

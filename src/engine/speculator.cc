@@ -150,7 +150,7 @@ void Speculator::RecordCost(DraftCost& cost, double seconds, double unit_count) 
 }
 
 double Speculator::RecordStep(const ProposalCost::Step& step, bool shared_threads) {
-  if (!shared_threads) proposal_cost_.RecordStep(step);
+  if (!shared_threads && settings_.measures_costs) proposal_cost_.RecordStep(step);
   const double plain_seconds =
       step.seconds /
       (1 + step.proposed_count * proposal_cost_.EstimateRelativeCost(step.session_count));

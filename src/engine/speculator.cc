@@ -51,13 +51,11 @@ Speculator::DraftPass Speculator::PlanDraftPass(Proposers proposers, bool assume
   for (size_t index = 0; index < proposers.size(); ++index) {
     TokenProposer& proposer = *proposers[index];
     if (!(assumes_contexts ? proposer.HasDraftRuntime() : proposer.CanDraft())) continue;
-    TokenProposer::DraftRows rows = proposer.SelectDraftRows(current.lengths[index]);
-    if (rows.gains.empty()) continue;
-    std::vector<ProposedToken>& proposal = proposals[index];
-    for (const double gain : rows.gains) proposal.push_back({.probability = gain});
-    std::ranges::sort(proposal, std::greater(), &ProposedToken::probability);
-    proposal.resize(std::min<size_t>(proposal.size(), proposer.GetMaxProposedCount()));
-    row_count += rows.gains.size();
+    TokenProposer::DraftRows rows =
+        proposer.SelectDraftRows(proposals[index], current.lengths[index]);
+    if (rows.node_indices.empty()) continue;
+    proposals[index] = rows.expected_proposal;
+    row_count += rows.node_indices.size();
     plan.proposers.push_back(&proposer);
     plan.rows.push_back(std::move(rows));
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/executor_test_support.h"
+#include "grammar/answer_grammar.h"
 
 namespace seqsplit {
 namespace {
@@ -60,15 +61,26 @@ TEST(SpeculatorTest, DisagreeingDraftModelIsRarelyRun) {
   EXPECT_LT(draft.counters->drafted_token_count, kTokenCount / 5);
 }
 
-TEST(SpeculatorTest, StopStringEndsResponseInsideTree) {
+TEST(SpeculatorTest, GrammarAndStopStringApplyInsideTree) {
   const auto header = BuildDraftedHeader(1);
-  header->mutable_sampling()->set_min_tokens(0);
-  for (const char* stop_string : {"a", "e", "K", "7"}) {
-    header->mutable_sampling()->clear_stop_strings();
-    header->mutable_sampling()->add_stop_strings(stop_string);
+  wire::SamplingSettings& sampling = *header->mutable_sampling();
+  sampling.set_min_tokens(0);
+  *sampling.mutable_grammar() =
+      BuildAnswerGrammar({.text_schema = R"({"type": "string", "pattern": "^[A-Za-z0-9]{120}$"})"},
+                         {}, GetTestModel().tokenizer);
+  std::string text;  // The model's tokens are bytes.
+  for (const wire::Token& token : GenerateReferenceTokens(*header))
+    text += static_cast<char>(token.token_id());
+  constexpr size_t kStopStringLength = 20;
+  for (size_t token_count = 110; token_count < 114; ++token_count) {
+    sampling.clear_stop_strings();
+    sampling.add_stop_strings(text.substr(token_count - kStopStringLength, kStopStringLength));
+    const DraftSettings draft = BuildDraftSettings();
     ExecutorHarness harness(2);
-    harness.SetDraftSettings(BuildDraftSettings());
+    harness.SetDraftSettings(draft);
     ExpectReferenceTokens(harness, header);
+    EXPECT_EQ(harness.tokens[0].size(), token_count);
+    EXPECT_GT(draft.counters->drafted_token_count, 0);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "engine/token_proposer.h"
 
 #include <algorithm>
+#include <functional>
 #include <queue>
 #include <ranges>
 #include <utility>
@@ -94,6 +95,10 @@ int TokenProposer::FindOrAddChild(int parent_index, TokenId token_id) {
   return child_index;
 }
 
+int TokenProposer::GetMaxProposedCount() const {
+  return std::min(limits_.max_proposed_count, limits_.remaining_token_count - 1);
+}
+
 std::vector<ProposedToken> TokenProposer::ProposeTokens() {
   const auto is_less_probable = [](const ProposedToken& left, const ProposedToken& right) {
     return left.probability < right.probability;
@@ -141,18 +146,33 @@ DraftContext* TokenProposer::SelectContextToRead(double token_cost) {
   return nullptr;
 }
 
-TokenProposer::DraftRows TokenProposer::SelectDraftRows(int proposed_count) const {
+// A drafted node is expected to get a child with the draft model's hit rate, whose own descendants
+// resemble those of its present child.
+TokenProposer::DraftRows TokenProposer::SelectDraftRows(std::span<const ProposedToken> proposal,
+                                                        int verified_count) const {
   DraftRows rows;
+  std::vector<ProposedToken>& expected = rows.expected_proposal;
   const double hit_rate = ranker_.EstimateHitRate();
   const int max_row_count = context_ ? context_->CountFreeNodes() : TokenTree::kMaxNodeCount;
-  for (const int index : std::span(proposed_indices_).first(proposed_count + 1)) {
-    const Node& node = nodes_[index];
-    if (node.probability < kMinDraftedProbability || std::ssize(rows.gains) == max_row_count) break;
-    if (node.draft_index >= 0) continue;
-    rows.node_indices.push_back(index);
-    rows.gains.push_back(node.probability *
-                         std::max(0.0, hit_rate - (node.match ? node.match->hit_rate : 0)));
+  std::vector<double> factors(proposed_indices_.size(), 1);  // Of each row's probability.
+  for (int row = 0; row < std::ssize(proposed_indices_); ++row) {
+    const Node& node = nodes_[proposed_indices_[row]];
+    if (row > 0) {
+      factors[row] = factors[proposal[row - 1].parent_row];
+      if (std::ranges::count(rows.node_indices, node.parent_index) > 0)
+        factors[row] *= std::max(1.0, hit_rate / nodes_[node.parent_index].match->hit_rate);
+      expected.push_back({.probability = factors[row] * node.probability});
+    }
+    if (row > verified_count || node.probability < kMinDraftedProbability ||
+        node.draft_index >= 0 || std::ssize(rows.node_indices) == max_row_count) {
+      continue;
+    }
+    rows.node_indices.push_back(proposed_indices_[row]);
+    if (!node.match)
+      expected.push_back({.probability = factors[row] * node.probability * hit_rate});
   }
+  std::ranges::sort(expected, std::greater(), &ProposedToken::probability);
+  expected.resize(std::min<size_t>(expected.size(), GetMaxProposedCount()));
   return rows;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -27,8 +26,8 @@ class TokenProposer {
   // The nodes that the next draft pass would compute.
   struct DraftRows {
     std::vector<int> node_indices;
-    // For each, the probability that the pass adds a child that is then generated.
-    std::vector<double> gains;
+    // The probabilities that ProposeTokens is expected to return after the pass.
+    std::vector<ProposedToken> expected_proposal;
   };
 
   // `tokens` are the prompt and the response so far, of which the response has `response_count`.
@@ -45,9 +44,6 @@ class TokenProposer {
   // Starts a tree whose root is the last token. The methods below require it.
   void StartStep(const StepLimits& limits);
 
-  int GetMaxProposedCount() const {
-    return std::min(limits_.max_proposed_count, limits_.remaining_token_count - 1);
-  }
   // Returns the most probable nodes below the root, in descending order of probability.
   std::vector<ProposedToken> ProposeTokens();
 
@@ -56,8 +52,9 @@ class TokenProposer {
   DraftContext* SelectContextToRead(double token_cost);
   bool CanDraft() const { return context_ && context_->IsReady(); }
 
-  // Selects among the root and the first `proposed_count` results of the last ProposeTokens.
-  DraftRows SelectDraftRows(int proposed_count) const;
+  // Selects among the root and the first `verified_count` tokens of `proposal`, which is the last
+  // result of ProposeTokens.
+  DraftRows SelectDraftRows(std::span<const ProposedToken> proposal, int verified_count) const;
 
   // A draft pass: run this sequence on the draft runtime, and pass its logits to AcceptDraftLogits.
   // It requires CanDraft(). A pass may be abandoned, if the step starts no other.
@@ -77,6 +74,7 @@ class TokenProposer {
     bool has_draft_logits = false;
   };
 
+  int GetMaxProposedCount() const;
   void AddNode(int parent_index, std::vector<TokenId> continuation);
   int FindOrAddChild(int parent_index, TokenId token_id);
 

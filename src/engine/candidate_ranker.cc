@@ -15,11 +15,15 @@ constexpr double kMinLogProbability = -12;
 // It gives every feature a similar range, and so a similar learning rate.
 constexpr double kLogProbabilityScale = 0.25;
 
-// The initial weights at temperature 0 and at kFittedTemperature.
-constexpr CandidateRanker::FeatureVector kGreedyWeights = {2.5, 5, 1.5, 0.2, 0.5, 1.2, 2, 2.6, 3.2};
-constexpr CandidateRanker::FeatureVector kSampledWeights = {1.2, 4, 1, 1, 0.5, 1.2, 2, 2.6, 3.2};
+// The initial weights at temperature 0 and at kFittedTemperature. A lookup match says more if the
+// draft model has read only a part of the sequence.
+using InitialWeights = std::array<CandidateRanker::FeatureVector, 2>;
+constexpr InitialWeights kPartialContextWeights = {
+    {{-1, 0.7, 3.8, 0, 1, 2, 2.4, 3.5, 3.8}, {-1.1, 0.8, 2.6, 0.8, 0, 1.9, 2.8, 2.9, 3.5}}};
+constexpr InitialWeights kWholeContextWeights = {
+    {{1.5, 1.9, 2.2, 0, 0.1, 0.3, 0.3, 0.6, 1.2}, {-0.1, 1.5, 1.9, 0.9, 0, 0.9, 1, 1, 1.5}}};
 constexpr double kFittedTemperature = 0.7;
-constexpr double kLearningRate = 0.05;
+constexpr double kLearningRate = 0.03;
 
 constexpr double kPriorHitRate = 0.88;
 constexpr double kPriorTrialCount = 2;
@@ -29,9 +33,13 @@ constexpr double kOutcomeDecay = 0.995;
 
 CandidateRanker::CandidateRanker(const SamplingRequest& sampling) : sampling_(sampling) {
   sampling_.excluded_tokens = {};
-  const double sampled_share = std::clamp(sampling.temperature / kFittedTemperature, 0.0, 1.0);
+}
+
+void CandidateRanker::ResetWeights(bool has_whole_context) {
+  const auto& [greedy, sampled] = has_whole_context ? kWholeContextWeights : kPartialContextWeights;
+  const double sampled_share = std::clamp(sampling_.temperature / kFittedTemperature, 0.0, 1.0);
   for (int feature = 0; feature < kFeatureCount; ++feature)
-    weights_[feature] = std::lerp(kGreedyWeights[feature], kSampledWeights[feature], sampled_share);
+    weights_[feature] = std::lerp(greedy[feature], sampled[feature], sampled_share);
 }
 
 std::vector<CandidateRanker::Candidate> CandidateRanker::RankCandidates(

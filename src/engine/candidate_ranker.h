@@ -34,6 +34,9 @@ class CandidateRanker {
   // The position and the excluded tokens of `sampling` are ignored.
   explicit CandidateRanker(const SamplingRequest& sampling);
 
+  // Call it whenever the draft model gets a new context.
+  void ResetWeights(bool has_whole_context);
+
   // Returns the candidates for the token at `position`, the most probable first.
   std::vector<Candidate> RankCandidates(std::span<const float> draft_logits,
                                         const std::optional<LookupMatch>& match,

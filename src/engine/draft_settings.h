@@ -28,7 +28,7 @@ struct DraftSettings {
 };
 
 // With more sessions, a step is bound by arithmetic, and verifies too few tokens for each.
-inline constexpr int kMaxDraftSessionCount = 8;
+inline constexpr int kMaxDraftSessionCount = 6;
 
 // Returns whether nearly all tokens of the two models are equal, and `draft_model` has enough
 // positions.

@@ -11,23 +11,29 @@ namespace {
 
 // See journal/draft-model-speculation.md for these values.
 
-// A short context has the sequence's first and last tokens.
-constexpr int kHeadTokenCount = 64;
-constexpr int kTailTokenCount = 256;
+// A context has the sequence's first tokens, which name the parties, and half as many of its last.
+constexpr int kShortTokenCount = 384;
+constexpr int kLongTokenCount = 1536;
 // For the sum of a session's contexts. It leaves room for one step's tokens and nodes.
 constexpr int kMaxContextTokenCount = DraftContext::kMaxPositionCount - 3 * kBlockTokenCount;
-// A longer sequence keeps a short context.
+// The long context of a sequence of up to this length is the whole sequence.
 constexpr int kMaxWholeTokenCount = 3200;
 
-// How many tokens repay each decode step that is spent on reading a short or a whole context.
+// How many tokens repay each decode step that is spent on reading a short or a long context.
 constexpr double kShortPaybackTokenCount = 4;
-constexpr double kWholePaybackTokenCount = 20;
+constexpr double kLongPaybackTokenCount = 20;
 // A response is expected to continue for this multiple of its length.
 constexpr int kShortLengthFactor = 1;
-constexpr int kWholeLengthFactor = 4;
+constexpr int kLongLengthFactor = 8;
 
 // A less probable node is often replaced by the draft logits of an ancestor.
 constexpr double kMinDraftedProbability = 0.2;
+
+std::vector<TokenId> SelectContextTokens(std::span<const TokenId> tokens, int count) {
+  std::vector<TokenId> selected(tokens.end() - count, tokens.end());
+  std::copy_n(tokens.begin(), 2 * count / 3, selected.begin());
+  return selected;
+}
 
 }  // namespace
 
@@ -59,6 +65,12 @@ void TokenProposer::AppendToken(TokenId token_id) {
   if (next_context_) next_context_->AppendToken(token_id);
 }
 
+void TokenProposer::SetContext(std::unique_ptr<DraftContext> context, bool is_long) {
+  context_ = std::move(context);
+  has_long_context_ = is_long;
+  if (context_) ranker_.ResetWeights(context_->GetTokenCount() == std::ssize(lookup_.GetTokens()));
+}
+
 void TokenProposer::StartStep(const StepLimits& limits) {
   limits_ = limits;
   if (context_) context_->CommitPath(accepted_draft_index_);
@@ -68,7 +80,7 @@ void TokenProposer::StartStep(const StepLimits& limits) {
   };
   while (count_context_tokens() > kMaxContextTokenCount ||
          (next_context_ && next_context_->IsReady())) {
-    context_ = std::exchange(next_context_, nullptr);
+    SetContext(std::exchange(next_context_, nullptr), /*is_long=*/true);
   }
   nodes_.clear();
   AddNode(-1, {});
@@ -130,15 +142,14 @@ DraftContext* TokenProposer::SelectContextToRead(double token_cost) {
     return std::min(length_factor * response_count_, limits_.remaining_token_count) >=
            read_count * token_cost * payback_count;
   };
-  const int short_count = std::min(token_count, kHeadTokenCount + kTailTokenCount);
+  const int short_count = std::min(token_count, kShortTokenCount);
+  const int long_count = token_count <= kMaxWholeTokenCount ? token_count : kLongTokenCount;
   if (!context_ && repays_reading(short_count, kShortPaybackTokenCount, kShortLengthFactor)) {
-    std::vector<TokenId> selected(tokens.end() - short_count, tokens.end());
-    std::ranges::copy(tokens | std::views::take(kHeadTokenCount), selected.begin());
-    context_ = std::make_unique<DraftContext>(draft_, selected);
-  } else if (CanDraft() && !next_context_ && context_->GetTokenCount() < token_count &&
-             token_count <= kMaxWholeTokenCount &&
-             repays_reading(token_count, kWholePaybackTokenCount, kWholeLengthFactor)) {
-    next_context_ = std::make_unique<DraftContext>(draft_, tokens);
+    SetContext(std::make_unique<DraftContext>(draft_, SelectContextTokens(tokens, short_count)),
+               short_count == long_count);
+  } else if (CanDraft() && !has_long_context_ && !next_context_ &&
+             repays_reading(long_count, kLongPaybackTokenCount, kLongLengthFactor)) {
+    next_context_ = std::make_unique<DraftContext>(draft_, SelectContextTokens(tokens, long_count));
   }
   for (DraftContext* context : {context_.get(), next_context_.get()}) {
     if (context != nullptr && !context->IsReady()) return context;

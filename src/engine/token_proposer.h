@@ -74,6 +74,7 @@ class TokenProposer {
     bool has_draft_logits = false;
   };
 
+  void SetContext(std::unique_ptr<DraftContext> context, bool is_long);
   int GetMaxProposedCount() const;
   void AddNode(int parent_index, std::vector<TokenId> continuation);
   int FindOrAddChild(int parent_index, TokenId token_id);
@@ -84,7 +85,9 @@ class TokenProposer {
 
   std::shared_ptr<DraftRuntime> draft_;
   std::unique_ptr<DraftContext> context_;
-  std::unique_ptr<DraftContext> next_context_;  // It replaces context_ once it is ready.
+  bool has_long_context_ = false;
+  std::unique_ptr<DraftContext>
+      next_context_;  // A long one. It replaces context_ once it is ready.
 
   StepLimits limits_;
   std::vector<Node> nodes_;

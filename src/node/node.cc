@@ -24,6 +24,7 @@
 #include "node/host/stall_monitor.h"
 #include "node/https_certificate.h"
 #include "node/models/deadline_check.h"
+#include "node/models/draft_allocator.h"
 #include "node/models/draft_model_loader.h"
 #include "node/models/model_dry_run.h"
 #include "node/models/model_rollout.h"
@@ -143,6 +144,7 @@ class RunningNode final : public Node {
     SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
     draft_model_.emplace(event_loop_, *network_, settings_, memory_budget.session_bytes);
+    draft_allocator_.emplace(GetModel());
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
     model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
@@ -277,17 +279,24 @@ class RunningNode final : public Node {
 
   int64_t CountDraftLimitBytes() const { return unneeded_bytes_ - embedding_bytes_; }
 
-  // Requests get the budget that no session needs, then embeddings, then the draft model.
+  // Requests get the budget that no session needs, then embeddings, then the draft model, then its
+  // contexts.
   void UpdateExternalMemory() {
     RequestMemory& requests = RequestMemory::GetProcessMemory();
-    const ExternalMemory memory{.optional_bytes = draft_model_->GetMemoryBytes() + embedding_bytes_,
-                                .request_bytes = requests.CountBudgetBytes()};
+    const ExternalMemory memory{
+        .optional_bytes =
+            draft_model_->GetMemoryBytes() + draft_allocator_->GetMemoryBytes() + embedding_bytes_,
+        .request_bytes = requests.CountBudgetBytes()};
     if (std::exchange(external_memory_, memory) != memory) driver_->ApplyInput(memory);
     unneeded_bytes_ = driver_->GetCore().CountUnneededBytes();
     requests.SetBudgetLimit(memory.request_bytes + unneeded_bytes_);
     draft_model_->UnloadIfAbove(CountDraftLimitBytes(), [this] {
       if (const auto selector = selection_->GetLoadedSelector()) selector->SetExpander(nullptr);
     });
+    const std::shared_ptr<RequestExpander> expander = draft_model_->GetExpander();
+    driver_->GetExecutor().SetDraftSettings(draft_allocator_->AllocateSessions(
+        expander ? expander->GetModel() : nullptr, GetSelf().generating_session_count,
+        CountDraftLimitBytes() - draft_model_->GetMemoryBytes()));
   }
 
   void UpdateSpareResources() {
@@ -436,6 +445,7 @@ class RunningNode final : public Node {
                              {"model_change", model_updater_->DescribeChange()},
                              {"is_model_change_confirmed", model_rollout_->IsConfirmed()},
                              {"draft_model", draft_model_->DescribeModel()},
+                             {"speculation", draft_allocator_->DescribeSpeculation()},
                              {"model_dry_run", model_dry_run_.DescribeCheck()},
                              {"model_perplexity", perplexity_check_->DescribeCheck()},
                              {"routing_probe", probe_calibration_->DescribeProbe()},
@@ -535,6 +545,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   std::optional<DraftModelLoader> draft_model_;
+  std::optional<DraftAllocator> draft_allocator_;
   ExternalMemory external_memory_;  // As the core knows it.
   int64_t unneeded_bytes_ = 0;      // NodeCore::CountUnneededBytes, as of the latest tick.
   int64_t embedding_bytes_ = 0;

@@ -33,6 +33,7 @@ QUESTIONS = {
 LONG_ANSWER_KINDS = ("clause", "summary", "table", "draft")
 CASES = (*QUESTIONS, "whole", "concurrent")
 IDLE_TIME_S = 0.5
+MAX_SOURCE_COUNT = 3  # A short document is extended with the following ones.
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--api-key-file", type=Path, required=True)
     parser.add_argument("--documents", type=Path, required=True, help="a directory of *.txt files")
     parser.add_argument("--count", type=int, default=2, help="documents in each case")
+    parser.add_argument("--first-index", type=int, default=0, help="selects other documents")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, help="what to time")
     parser.add_argument("--excerpt-tokens", type=int, default=1500, help="the size of passages")
     parser.add_argument("--whole-tokens", type=int, default=12000, help="in the case whole")
@@ -107,10 +109,11 @@ def main() -> None:
     documents = read_documents(arguments.documents)
     for case in arguments.cases:
         token_count = arguments.whole_tokens if case == "whole" else arguments.excerpt_tokens
-        resized = resize_documents(documents, token_count, count_tokens)
         timings = []
-        for variant in range(arguments.count):
-            document = resized[(CASES.index(case) * arguments.count + variant) % len(resized)]
+        for variant in range(arguments.first_index, arguments.first_index + arguments.count):
+            index = (variant * len(CASES) + CASES.index(case)) % len(documents)
+            sources = (documents[index:] + documents[:index])[:MAX_SOURCE_COUNT]
+            document = resize_documents(sources, token_count, count_tokens)[0]
             timings += time_case(case, document, variant)
         print(format_timings(case, timings), flush=True)
 

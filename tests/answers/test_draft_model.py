@@ -1,11 +1,12 @@
 """The draft model: its way to a node without internet, its memory, and what it makes selectable."""
 
+import itertools
 import json
 import signal
 from pathlib import Path
 
 import pytest
-from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, read_events
 from local_cluster import reserve_port, run_seqsplit, wait_until
 from models.test_model_change import save_chat_model
 from recovery.test_full_cache import WIDE_MODEL, build_body, open_admitted_request
@@ -122,6 +123,33 @@ def test_draft_model_is_unloaded_for_a_session_and_returns(
         assert json.load(response)["usage"]["completion_tokens"] == 64
     assert "the draft model is unloaded" in cluster.log_path.read_text()
     wait_for_draft_state(node, "loaded")
+
+
+def test_drafted_answer_is_exact_after_its_owner_is_killed(start_cluster, offline_flags):
+    """The draft model is the main model with 4-bit weights, so it agrees with many tokens."""
+    token_count = 3000
+    cluster = start_cluster(*offline_flags, "--draft-model", MODEL, model=MODEL)
+
+    def get_speculation(node):
+        return node.request_json("/v1/cluster")["speculation"]
+
+    wait_until(lambda: all(get_speculation(node)["memory_bytes"] for node in cluster.nodes), 120)
+    body = build_chat_body(token_count=token_count, top_k=3, logprobs=True, stream=True)
+    with cluster.nodes[0].open_url(CHAT_PATH, body) as response:
+        chunks = list(itertools.islice(read_events(response), 20))
+        [owner, *_] = wait_until(
+            lambda: [node for node in cluster.nodes if get_speculation(node)["correct_token_count"]]
+        )
+        owner.stop()
+    survivor = next(node for node in cluster.nodes if node is not owner)
+
+    def resume_stream():
+        with survivor.open_url(f"/v1/streams/{chunks[0]['id']}?starting_after=19") as response:
+            return response.status == 200 and list(read_events(response))
+
+    chunks += wait_until(resume_stream, 120)
+    assert [chunk["seqsplit"]["index"] for chunk in chunks] == list(range(token_count))
+    cluster.verify_response(chunks[0]["id"], survivor)
 
 
 def test_expansion_selects_the_clause_for_a_german_request(start_cluster, table_flags):

@@ -24,7 +24,7 @@ constexpr double kShortPaybackTokenCount = 4;
 constexpr double kLongPaybackTokenCount = 20;
 // A response is expected to continue for this multiple of its length.
 constexpr int kShortLengthFactor = 1;
-constexpr int kLongLengthFactor = 8;
+constexpr int kLongLengthFactor = 4;
 
 // A less probable node is often replaced by the draft logits of an ancestor.
 constexpr double kMinDraftedProbability = 0.2;

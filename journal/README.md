@@ -35,6 +35,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Decode beside a prefill](decode-beside-prefill.md)
 - [Decode inside a prefill's products](interleaved-decode.md)
 - [Speculation by prompt lookup](prompt-lookup.md)
+- [Speculation with a draft model](draft-model-speculation.md)
 - [Default sampling, loops and thinking](sampling-and-thinking.md)
 - [Grammars and tools](grammars-and-tools.md)
 

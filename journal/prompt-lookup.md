@@ -9,7 +9,7 @@ answers about contracts copy from them. A long answer also keeps its node slow f
 
 | Question | Option | Result |
 |---|---|---|
-| What proposes | A draft model | A second model in memory, with its own prefill of the contract. Not built |
+| What proposes | A draft model | A second model in memory, with its own prefill of the contract. [Added later](draft-model-speculation.md) |
 | | The longest earlier match (chosen) | One pass over the tokens updates all match lengths, so it needs no index |
 | How to accept | Rejection sampling | Keeps the distribution, but not the tokens of the reference run. Not built |
 | | Sample as usual, and compare (chosen) | A draw depends only on the seed and the position, and a row's bits not on its batch. The generator sees only accepted positions, in order, so penalties, stops and the loop rule need no rollback |
@@ -33,7 +33,19 @@ one token without speculation, so predicted stream rates are lower bounds.
 
 ## Measured
 
-[numerics.md](../docs/internals/numerics.md#prompt-lookup) has the table. The 8B model went from 6.5 to 58 tokens/s on a quoted clause. Its
+`speculation_benchmark` alternated runs without and with it.
+These are greedy answers, with real weights, to prompts of 1,500 to 1,800 tokens, on four Zen 5 threads of a shared host,
+whose speed varied by up to half between runs. The 350M model has three runs, and the 8B model one.
+
+| Model | Answer | Tokens a step | Speedup |
+|---|---|---|---|
+| granite-3.3-8b | A quoted clause; a summary | 10.5; 1.8 | 9.0; 1.26 |
+| granite-4.0-350m | A quoted clause; a summary | 8.8; 1.3 | 4.9 to 6.1; 1.25 to 1.30 |
+| | A summary of 11,800 tokens | 1.3 | 1.01 to 1.13 |
+| | 25 summaries at once, at temperature 0.7 | 1.01 to 1.14 | 1.01 to 1.40 |
+| | A poem at temperature 1.2 | 1.02 | 0.96 to 1.18 |
+
+The 8B model went from 6.5 to 58 tokens/s on a quoted clause. Its
 summary had 1.78 tokens a step but only 1.26 times the rate; the host was then half as fast as in the run before, so that
 ratio is uncertain. The rows for one stream and a short prompt were measured before the residuals were bounded.
 

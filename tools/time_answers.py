@@ -76,6 +76,8 @@ def format_timings(case: str, timings: list[Timing]) -> str:
 def main() -> None:
     arguments = parse_arguments()
     client = Client(arguments.url.split(","), arguments.api_key_file.read_text().strip())
+    # An explicit accuracy floor forbids selection, so every release reads the same tokens.
+    accuracy_floor = client.request_json("GET", "/v1/cluster")["accuracy_floor"]
 
     def count_tokens(text: str) -> int:
         return int(client.request_json("POST", "/v1/tokenize", {"text": text})["count"])
@@ -84,7 +86,7 @@ def main() -> None:
         start_time_s = time.monotonic()
         with client.stream_chat(
             build_messages(document.name, document.text, question),
-            scope="whole",  # Every release then reads the same tokens.
+            accuracy_floor=accuracy_floor,
             deadline_ms=WHOLE_SESSION_DEADLINE_MS,
             max_tokens=arguments.max_tokens,
             temperature=arguments.temperature,

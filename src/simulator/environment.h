@@ -96,6 +96,7 @@ class Environment : public RandomStream {
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  void EnableLog() { is_verbose_ = true; }
   bool IsVerbose() const { return is_verbose_; }
   const std::optional<std::string>& GetViolation() const { return violation_; }
   const Counters& GetCounters() const { return counters_; }

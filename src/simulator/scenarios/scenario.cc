@@ -9,6 +9,7 @@
 #include "simulator/recovery_checker.h"
 #include "simulator/scenarios/scripted_clients.h"
 #include "simulator/simulated_survey.h"
+#include "simulator/scenarios/trial_processes.h"
 
 namespace seqsplit::simulator {
 namespace {
@@ -61,6 +62,18 @@ ClusterProfile BuildProfile(const Command& command) {
   return profile;
 }
 
+// The shares are those of the 8B model's selection steps.
+std::vector<PromptVariant> ListPassageVariants(int token_count) {
+  std::vector<PromptVariant> variants;
+  for (const int percent : {25, 12, 8}) {
+    const int half_count = token_count * percent / 200;
+    variants.push_back({.kept_ranges = {{0, half_count}, {token_count - half_count, token_count}},
+                        .gap_tokens = {7},
+                        .selection_step = std::string(kFakeSelectionStep)});
+  }
+  return variants;
+}
+
 class ScenarioRunner {
  public:
   ScenarioRunner(Environment& environment, const Command& command)
@@ -91,6 +104,15 @@ class ScenarioRunner {
       environment_.RunFor(ConvertToDuration(std::stod(command.name)));
     } else if (verb == "await") {
       AwaitEvent(command);
+    } else if (verb == "reset_metrics") {
+      clients_.ResetMetrics();
+    } else if (verb == "trial") {
+      arrival_random_.seed(command.GetInteger("arrival_seed", 0));
+      if (command.GetInteger("is_verbose", 0) != 0) environment_.EnableLog();
+    } else if (verb == "partition") {
+      SplitNetwork(FindNodes(command.name));
+    } else if (verb == "fail_over") {
+      clients_.LeaveGateways(FindNodes(command.name));
     } else if (verb == "alias") {
       SetAlias(command);
     } else {
@@ -107,6 +129,13 @@ class ScenarioRunner {
     throw std::invalid_argument("unknown node " + name);
   }
 
+  std::set<int> FindNodes(const std::string& comma_separated_names) const {
+    std::set<int> indexes;
+    std::istringstream names(comma_separated_names);
+    for (std::string name; std::getline(names, name, ',');) indexes.insert(FindNode(name));
+    return indexes;
+  }
+
   void StartClient(const Command& command, int gateway, int question_index = 0) {
     const std::string name =
         question_index == 0 ? command.name : fmt::format("{}_{}", command.name, question_index);
@@ -121,6 +150,8 @@ class ScenarioRunner {
     }
     tokens.resize(tokens.size() + command.GetInteger("question", 0), 2 + question_index);
     header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
+    if (command.GetInteger("selects_passages", 0) != 0)
+      call.prompt_variants = ListPassageVariants(header.prompt_tokens_size());
     header.set_idempotency_key(command.GetText("key"));
     header.set_nonce(name);
     header.set_is_temporary(command.GetInteger("store", 1) == 0);
@@ -211,6 +242,16 @@ class ScenarioRunner {
       CorruptTokens(GetNodeId(index));
     } else {
       throw std::invalid_argument("unknown command " + command.verb);
+    }
+  }
+
+  void SplitNetwork(const std::set<int>& side) {
+    for (const int index : side) {
+      for (int peer = 0; peer < cluster_.CountNodes(); ++peer) {
+        if (side.contains(peer)) continue;
+        cluster_.GetNetwork().Block(index, peer);
+        cluster_.GetNetwork().Block(peer, index);
+      }
     }
   }
 
@@ -306,16 +347,20 @@ class ScenarioRunner {
   ScriptedClients clients_{environment_, cluster_, trace_};
 };
 
-}  // namespace
-
-std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose) {
-  Environment environment(seed, is_verbose);
-  environment.SetLatencyInterval(1s);
-  std::optional<ScenarioRunner> runner;
+// The first command of the outermost script creates `runner`.
+std::string RunScript(const std::string& script, Environment& environment,
+                      std::optional<ScenarioRunner>& runner) {
+  TrialProcesses trials;
   std::istringstream lines(script);
   std::string result;
-  for (std::string line; std::getline(lines, line);) {
+  for (std::string line; !environment.GetViolation() && std::getline(lines, line);) {
     if (line.starts_with(' ')) continue;
+    if (line == "fork") {
+      std::string trial_script;
+      while (std::getline(lines, line) && line != "end") trial_script += line + "\n";
+      trials.StartTrial([&] { return RunScript(trial_script, environment, runner); });
+      continue;
+    }
     result += line + "\n";
     if (line.empty() || line.starts_with('#')) continue;
     environment.Log("{}", line);
@@ -329,10 +374,19 @@ std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbos
     } catch (const std::exception& exception) {
       environment.ReportViolation("exception", "{}", exception.what());
     }
-    if (environment.GetViolation())
-      return result + "  FAILED " + *environment.GetViolation() + "\n";
   }
+  if (!trials.WaitForTrials()) environment.ReportViolation("trial", "a forked trial has crashed");
+  if (environment.GetViolation()) result += "  FAILED " + *environment.GetViolation() + "\n";
   return result;
+}
+
+}  // namespace
+
+std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose) {
+  Environment environment(seed, is_verbose);
+  environment.SetLatencyInterval(1s);
+  std::optional<ScenarioRunner> runner;
+  return RunScript(script, environment, runner);
 }
 
 }  // namespace seqsplit::simulator

@@ -17,6 +17,7 @@
 //                [questions=1]                Another question follows each answer or refusal.
 //                [store=1]                    With 0, its spans are never saved to disk.
 //                [is_flex=0]
+//                [selects_passages=0]         With 1, it reads 25%, 12% or 8% of its tokens.
 //   prefill NAME ...                          The same document without a question.
 //   traffic PREFIX count= interval_s= [is_random=0] ...  Requests of different people, not traced.
 //   close NAME, resume NAME [gateway=]
@@ -25,6 +26,8 @@
 //   alias ALIAS client=NAME role=owner|standby|TASK_INDEX
 //   crash NODE, start NODE, drain NODE        A drained node exits once it is idle.
 //   isolate NODE, reconnect NODE              Blocks or unblocks all its links in both directions.
+//   partition NODE,...                        Blocks the links between these nodes and the others.
+//   fail_over NODE,...                        Clients leave these gateways and do not return.
 //   cpu NODE share=, link NODE mbit=          The node measures the change a second later,
 //                                             unless is_measured=0.
 //   steal NODE percent= share=                See FakeExecutor::SetStealTime. No meter shows it.
@@ -34,6 +37,10 @@
 //   expect PREFIX min_METRIC= max_METRIC=     Prints the metrics that are out of bounds.
 //   report PREFIX                             Prints all metrics of the clients named PREFIX*.
 //   memory                                    Prints the sessions and the memory of each node.
+//   reset_metrics                             Later metrics omit earlier pauses and first tokens.
+//   fork, end                                 A copy of the process runs and prints the lines
+//                                             between them. Only `simulate` can run such a script.
+//   trial NAME [arrival_seed=0] [is_verbose=0]  Names those lines, and reseeds `traffic`.
 
 #include <string>
 

@@ -41,11 +41,22 @@ void ScriptedClients::ResumeClient(const std::string& name, int gateway) {
   StartCall(name, gateway);
 }
 
+void ScriptedClients::LeaveGateways(const std::set<int>& gateways) {
+  abandoned_gateways_.insert(gateways.begin(), gateways.end());
+  for (const auto& [name, client] : clients_) {
+    if (client.has_ended || !client.gateway || !gateways.contains(*client.gateway)) continue;
+    cluster_.CloseCall(client.call_id);
+    StartCall(name, *client.gateway);
+  }
+}
+
 void ScriptedClients::StartCall(const std::string& name, int gateway) {
   const int storage_node_count = cluster_.CountNodes() - 1;
   gateway %= storage_node_count;
-  while (!cluster_.GetNode(gateway).process) gateway = (gateway + 1) % storage_node_count;
+  while (!cluster_.GetNode(gateway).process || abandoned_gateways_.contains(gateway))
+    gateway = (gateway + 1) % storage_node_count;
   Client& client = clients_.at(name);
+  client.gateway = gateway;
   const ClientCall call =
       client.header ? ResumeCall{client.header->response_id(), client.principal} : client.call;
   CallHistory history = checker_.BeginCall(gateway, call);
@@ -53,6 +64,7 @@ void ScriptedClients::StartCall(const std::string& name, int gateway) {
   client.call_id =
       cluster_.StartCall(gateway, call, [=, this](const std::optional<ClientEvent>& event) mutable {
         if (!event) {
+          clients_.at(name).gateway.reset();
           return environment_.Schedule(kFailoverDelay, [=, this] { StartCall(name, gateway + 1); });
         }
         if (is_checked_) checker_.CheckEvent(history, *event);
@@ -89,6 +101,15 @@ void ScriptedClients::HandleEvent(const std::string& name, const ClientEvent& ev
   }
 }
 
+void ScriptedClients::ResetMetrics() {
+  reset_time_ = environment_.GetTime();
+  for (auto& [name, client] : clients_) {
+    client.longest_pause = {};
+    client.reset_token_count = client.token_count;
+    client.is_measured = !client.has_ended;
+  }
+}
+
 std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string& prefix) const {
   std::map<std::string, double> metrics;
   const auto raise_metric = [&](const char* metric, Duration time) {
@@ -96,18 +117,28 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
   };
   std::set<std::string> response_ids;
   for (const auto& [name, client] : clients_) {
-    if (!name.starts_with(prefix)) continue;
+    if (!name.starts_with(prefix) || !client.is_measured) continue;
     const bool is_streaming = client.token_count > 0 && !client.has_ended;
     const MessageTrace::Roles& roles = trace_.GetRoles(client.principal);
     const auto* call = std::get_if<GenerateCall>(&client.call);
-    const bool is_late = call != nullptr && client.first_token_delay > call->deadline;
+    const std::optional<Duration> first_token_delay =
+        client.reset_token_count == 0 ? client.first_token_delay : std::nullopt;
+    const bool is_late = call != nullptr && first_token_delay > call->deadline;
+    const double tokens_per_second = (client.token_count - client.reset_token_count) /
+                                     ConvertToSeconds(environment_.GetTime() - reset_time_);
+    metrics["tokens_per_s"] += tokens_per_second;
+    if (is_streaming && client.reset_token_count > 0) {
+      double& lowest_rate =
+          metrics.try_emplace("lowest_tokens_per_s", tokens_per_second).first->second;
+      lowest_rate = std::min(lowest_rate, tokens_per_second);
+    }
     raise_metric("pause_s", client.longest_pause);
     if (is_streaming) raise_metric("pause_s", environment_.GetTime() - client.last_token_time);
-    raise_metric("first_token_s", client.first_token_delay.value_or(Duration()));
+    raise_metric("first_token_s", first_token_delay.value_or(Duration()));
     metrics["streaming"] += is_streaming;
     metrics["with_standby"] += is_streaming && !roles.ready_standby.empty();
     metrics["on_laptop"] += is_streaming && roles.owner == GetNodeId(cluster_.CountNodes() - 1);
-    metrics["on_time"] += client.first_token_delay && !is_late;
+    metrics["on_time"] += first_token_delay && !is_late;
     metrics["prefills"] += client.header && client.header->cached_token_count() == 0;
     metrics["late"] += is_late;
     metrics["busy"] += client.error_code == ErrorCode::kBusy;

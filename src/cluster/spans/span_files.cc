@@ -13,6 +13,8 @@ namespace {
 
 // The node's own sessions fit in its memory budget, and it is the standby of about as many.
 constexpr int kDiskLimitPerMemoryBudget = 2;
+// Spare copies leave the rest of the limit to the first copies that a crash makes necessary.
+constexpr double kMaxDiskShareWithSpares = 0.9;
 constexpr int kRenewalCountPerLifetime = 4;
 
 wire::SpanFileUse GetIndexedUse(const wire::SpanFileMetadata& metadata) {
@@ -29,6 +31,12 @@ SpanFiles::Handle SpanFiles::KeepSpan(const wire::SpanIdentity& identity, int us
       Request{origin, CutSpan(identity, usable_end), ComputeSpanName(identity)});
   handles_.emplace(ComputeSpanName(handle->identity), handle);
   return handle;
+}
+
+bool SpanFiles::HasRoomForSpares(int64_t added_bytes) const {
+  const int64_t limit_bytes = kDiskLimitPerMemoryBudget * context_.GetSelf().memory_budget_bytes;
+  return static_cast<double>(kept_byte_count_ + added_bytes) <=
+         kMaxDiskShareWithSpares * static_cast<double>(limit_bytes);
 }
 
 SpanFiles::Handle SpanFiles::FindHandle(const std::string& name) const {
@@ -145,6 +153,7 @@ wire::SpanFileUse SpanFiles::BuildUse(const SpanOrigin& origin) const {
 void SpanFiles::RenewOrExpireFiles() {
   const Instant now = context_.GetTime();
   const Duration lifetime = ComputeCacheLifetime(context_.retention_period);
+  kept_byte_count_ = 0;
   for (auto next = files_.begin(); next != files_.end();) {
     auto& [name, file] = *next++;
     const Handle handle = FindHandle(name);
@@ -153,6 +162,7 @@ void SpanFiles::RenewOrExpireFiles() {
       continue;
     }
     file.last_use_time = now;
+    kept_byte_count_ += file.metadata.byte_count();
     if (!file.is_erased && name != unsynced_name_) cache_.ListFile(name, file.metadata);
     if (handle->origin.response_id == file.metadata.last_use().response_id() &&
         now - file.renewal_time < lifetime / kRenewalCountPerLifetime) {

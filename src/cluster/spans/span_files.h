@@ -37,6 +37,9 @@ class SpanFiles {
     return has_disk_ && !is_at_limit_ && context_.GetTime() >= next_write_time_;
   }
 
+  // True if the files that handles keep, with `added_bytes` more, leave room for first copies.
+  bool HasRoomForSpares(int64_t added_bytes) const;
+
   // Returns null unless the span has a synced file. The pointer is valid until the next change.
   const wire::SpanFileMetadata* FindFile(const std::string& name) const;
   bool Contains(const std::string& name) const { return FindFile(name) != nullptr; }
@@ -87,6 +90,7 @@ class SpanFiles {
   // The write holds its chunks, so the cache must count them even if no session does any more.
   SpanPin write_source_;
   int64_t byte_count_ = 0;
+  int64_t kept_byte_count_ = 0;  // Of the files with a handle, as of the latest review.
   int64_t written_byte_count_ = 0;
   Instant next_review_time_ = Instant::min();
   Instant next_write_time_ = Instant::min();

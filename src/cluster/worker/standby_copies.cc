@@ -52,6 +52,8 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   Copy& copy = copies_.try_emplace(key, Copy{Lease(context_)}).first->second;
   copy.lease.Renew();
   copy.role = update.rank() == 0 ? MemoryRole::kStandby : MemoryRole::kSpare;
+  copy.rank = update.rank();
+  copy.is_in_prefill = update.is_in_prefill();
   copy.cache_bytes = update.cache_bytes();
   copy.growth_bytes = update.growth_bytes();
   if (update.has_plan()) {
@@ -66,17 +68,27 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   const bool is_new = copy.spans.empty();
   // A copy that moves takes memory on two nodes, so it waits until it has the link to itself.
   if (is_new && update.replaces_standby() && std::ranges::any_of(copies_, [&](const auto& entry) {
-        return entry.first != key && !HasInitialSpans(entry.second);
+        return entry.first != key && entry.second.rank == 0 && !HasInitialSpans(entry.second);
       })) {
     return RefuseCopy(key);
   }
   AddNewSpans(update, copy);
   KeepFiles(update, copy);
-  if (!PinSpans(copy, build_ledger)) return RefuseCopy(key);
-  if (is_new && !HasRoomForCopy(build_ledger(), copy.role, IsWrittenToDisk(copy)))
+  const bool is_waiting = ShouldWaitForOtherCopies(copy);
+  if (IsSpareOnDisk(copy)) {
+    if (!HasInitialSpans(copy) && !files_.HasRoomForSpares(CountUnsavedBytes(copy)))
+      return RefuseCopy(key);
+    if (!is_waiting && !PinSpans(copy, build_ledger)) return RefuseCopy(key);
+  } else if (!PinSpans(copy, build_ledger) ||
+             (is_new && !HasRoomForCopy(build_ledger(), copy.role, IsWrittenToDisk(copy)))) {
     return RefuseCopy(key);
+  }
   if (copy.role == MemoryRole::kStandby) LoadSavedSpans(copy, build_ledger);
-  if (!update.is_in_prefill() && !StartFetches(owner, update, copy)) return RefuseCopy(key);
+  if (is_waiting) {
+    PauseFetches(copy);
+  } else if (!update.is_in_prefill() && !StartFetches(owner, update, copy)) {
+    return RefuseCopy(key);
+  }
 
   wire::StandbyStatus& status = *context_.AddMessage(owner).mutable_standby_status();
   status.set_copy_id(update.copy_id());
@@ -102,12 +114,45 @@ void StandbyCopies::AddNewSpans(const wire::StandbyUpdate& update, Copy& copy) c
 }
 
 void StandbyCopies::KeepFiles(const wire::StandbyUpdate& update, Copy& copy) {
-  copy.is_saved |= update.is_saved() && update.rank() == 0;
+  copy.is_saved |= update.is_saved();
   if (update.is_temporary()) return;
   for (CopiedSpan& span : copy.spans) {
     span.has_file = files_.Contains(span.file_name);
     if (!span.file_handle && (copy.is_saved || span.has_file))
       span.file_handle = files_.KeepSpan(span.identity, span.usable_end, copy.origin);
+    if (span.has_file && copy.rank > 0) span.fetch = nullptr;
+  }
+}
+
+int64_t StandbyCopies::CountUnsavedBytes(const Copy& copy) const {
+  const Plan plan = DecodePlan(copy.origin.plan);
+  int64_t byte_count = 0;
+  for (const CopiedSpan& span : copy.spans) {
+    if (!span.has_file)
+      byte_count += context_.planner.CountSpanBytes(plan, DecodeSpan(span.identity));
+  }
+  return byte_count;
+}
+
+// Priorities order only one source's transfers. So that this node's downlink serves first copies
+// before spares, and one spare after another, the later ones fetch nothing.
+bool StandbyCopies::ShouldWaitForOtherCopies(const Copy& copy) const {
+  if (copy.rank == 0 || HasInitialSpans(copy)) return false;
+  const auto has_started = [](const Copy& spare) {
+    return std::ranges::any_of(spare.spans,
+                               [](const CopiedSpan& span) { return span.fetch != nullptr; });
+  };
+  return std::ranges::any_of(std::views::values(copies_), [&](const Copy& other) {
+    return !other.is_in_prefill && !HasInitialSpans(other) &&
+           (other.role == MemoryRole::kStandby || (has_started(other) && !has_started(copy)));
+  });
+}
+
+void StandbyCopies::PauseFetches(Copy& copy) {
+  for (CopiedSpan& span : copy.spans) {
+    if (!span.fetch || span.fetch->source == context_.view.self) continue;
+    span.fetch = exchange_.StartFetch(
+        {.span = span.fetch->span, .source = context_.view.self, .is_background = true});
   }
 }
 
@@ -206,6 +251,20 @@ void StandbyCopies::RefuseCopy(const CopyKey& key) {
 
 void StandbyCopies::HandleTick() {
   std::erase_if(copies_, [](const auto& entry) { return entry.second.lease.HasExpired(); });
+  if (context_.GetTime() < next_disk_review_time_ || files_.HasRoomForSpares(0)) return;
+  // The kept files are counted again before the next spare is dropped.
+  next_disk_review_time_ = context_.GetTime() + context_.timing.renewal_interval;
+  const auto last = std::ranges::max_element(
+      copies_, {}, [](const auto& entry) { return entry.second.is_saved ? entry.second.rank : 0; });
+  if (last != copies_.end() && last->second.is_saved && last->second.rank > 0)
+    RefuseCopy(last->first);
+}
+
+std::optional<int> StandbyCopies::FindRank(const std::string& response_id) const {
+  for (const auto& [key, copy] : copies_) {
+    if (copy.origin.response_id == response_id && HasInitialSpans(copy)) return copy.rank;
+  }
+  return std::nullopt;
 }
 
 void StandbyCopies::RemoveDeletedResponses() {
@@ -224,8 +283,9 @@ void StandbyCopies::AddToLedger(MemoryLedger& ledger) const {
   for (const auto& [key, copy] : copies_) {
     for (const CopiedSpan& span : copy.spans) {
       if (!span.fetch) continue;
-      ledger.AddSpan(span.has_file ? std::min(copy.role, MemoryRole::kSavedCopy) : copy.role,
-                     span.fetch->span);
+      const MemoryRole role =
+          span.has_file ? std::min(copy.role, MemoryRole::kSavedCopy) : copy.role;
+      ledger.AddSpan(IsSpareOnDisk(copy) ? MemoryRole::kSavedCopy : role, span.fetch->span);
     }
     if (copy.role != MemoryRole::kStandby) continue;
     if (!IsWrittenToDisk(copy)) ledger.AddGrowthBytes(copy.growth_bytes);
@@ -234,15 +294,17 @@ void StandbyCopies::AddToLedger(MemoryLedger& ledger) const {
 }
 
 bool StandbyCopies::ReleaseSavedSpans() {
-  return std::ranges::any_of(copies_, [&](auto& entry) {
-    bool has_released = false;
-    for (CopiedSpan& span : entry.second.spans) {
-      if (!span.fetch || !span.has_file) continue;
-      span.fetch = nullptr;
-      has_released = true;
+  for (const bool releases_spare : {false, true}) {
+    for (auto& [key, copy] : copies_) {
+      bool has_released = false;
+      for (CopiedSpan& span : copy.spans) {
+        if (releases_spare ? IsSpareOnDisk(copy) : span.has_file)
+          has_released |= std::exchange(span.fetch, nullptr) != nullptr;
+      }
+      if (has_released) return true;
     }
-    return has_released;
-  });
+  }
+  return false;
 }
 
 // The copies of a silent owner go last, because their takeovers are about to start. Unfinished
@@ -254,7 +316,8 @@ bool StandbyCopies::DropCopy(MemoryRole role, bool includes_pending_writes) {
     const bool is_on_disk =
         !includes_pending_writes && role == MemoryRole::kStandby && IsWrittenToDisk(copy) &&
         std::ranges::none_of(copy.spans | std::views::take(copy.initial_span_count), is_pinned);
-    return copy.role == role && !is_on_disk && std::ranges::any_of(copy.spans, is_pinned);
+    return copy.role == role && !is_on_disk && !IsSpareOnDisk(copy) &&
+           std::ranges::any_of(copy.spans, is_pinned);
   };
   const auto dropped = std::ranges::min_element(copies_, {}, [&](const auto& entry) {
     const auto& [key, copy] = entry;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -26,9 +27,12 @@ class StandbyCopies {
   void RemoveDeletedResponses();
   // Makes the copies of a response that this node now owns spares, so that they reserve nothing.
   void MarkAsTakenOver(const std::string& response_id);
+  // Returns the rank of this node's complete copy of the response, if it has one.
+  std::optional<int> FindRank(const std::string& response_id) const;
 
   void AddToLedger(MemoryLedger& ledger) const;
-  // Unpins the spans with a file of one first copy. Returns false if there is none.
+  // Unpins the spans with a file of one first copy, or else those of one spare that is being
+  // written. Returns false if there is none.
   bool ReleaseSavedSpans();
   // Drops one copy with `role` and tells its owner. Returns false if there is none.
   // It skips a copy whose only pins await their files, unless `includes_pending_writes`.
@@ -52,6 +56,8 @@ class StandbyCopies {
     size_t initial_span_count = 0;  // Later spans are the session's new blocks.
     MemoryRole role = MemoryRole::kStandby;
     // As in wire::StandbyUpdate.
+    int rank = 0;
+    bool is_in_prefill = false;
     bool is_saved = false;
     int64_t cache_bytes = 0;
     int64_t growth_bytes = 0;
@@ -60,6 +66,12 @@ class StandbyCopies {
   void AddNewSpans(const wire::StandbyUpdate& update, Copy& copy) const;
   void KeepFiles(const wire::StandbyUpdate& update, Copy& copy);
   bool IsWrittenToDisk(const Copy& copy) const { return copy.is_saved && files_.IsWritable(); }
+  bool IsSpareOnDisk(const Copy& copy) const {
+    return copy.role == MemoryRole::kSpare && IsWrittenToDisk(copy);
+  }
+  int64_t CountUnsavedBytes(const Copy& copy) const;
+  bool ShouldWaitForOtherCopies(const Copy& copy) const;
+  void PauseFetches(Copy& copy);
   bool PinSpans(Copy& copy, const std::function<MemoryLedger()>& build_ledger);
   void LoadSavedSpans(Copy& copy, const std::function<MemoryLedger()>& build_ledger);
   bool StartFetches(const NodeId& owner, const wire::StandbyUpdate& update, Copy& copy);
@@ -72,6 +84,7 @@ class StandbyCopies {
   SpanFiles& files_;
   SpanExchange& exchange_;
   std::map<CopyKey, Copy> copies_;
+  Instant next_disk_review_time_ = Instant::min();
 };
 
 }  // namespace seqsplit

@@ -11,6 +11,12 @@ constexpr double kMinSourceRateFactor = 2;
 
 }  // namespace
 
+bool IsFasterSource(const ClusterView& view, const NodeId& node) {
+  return view.IsReachable(node) &&
+         view.nodes.at(node).send_bits_per_second >
+             kMinSourceRateFactor * view.nodes.at(view.self).send_bits_per_second;
+}
+
 StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby, bool replaces_standby)
     : context_(&context),
       standby_(std::move(standby)),
@@ -21,11 +27,14 @@ StandbyFeed::StandbyFeed(SessionContext& context, NodeId standby, bool replaces_
 void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& session, int rank,
                              const NodeId& ready_standby, const NodeId& former_standby) {
   const std::vector<SessionSpans::Span>& spans = session.spans;
+  const int session_span_count = static_cast<int>(spans.size());
+  const int span_count =
+      std::clamp(span_limit_.value_or(session_span_count), sent_span_count_, session_span_count);
   if (!lease_.RenewIfDue(/*reports_progress=*/!IsReady() && !is_in_prefill_) &&
-      sent_span_count_ == std::ssize(spans) && is_in_prefill_ == session.is_in_prefill) {
+      sent_span_count_ == span_count && is_in_prefill_ == session.is_in_prefill) {
     return;
   }
-  sent_span_count_ = static_cast<int>(spans.size());
+  sent_span_count_ = span_count;
   is_in_prefill_ = session.is_in_prefill;
 
   wire::StandbyUpdate& update = *context_->AddMessage(standby_).mutable_standby_update();
@@ -42,16 +51,12 @@ void StandbyFeed::SendUpdate(const SpanOrigin& origin, const SessionSpans& sessi
   update.set_is_saved(session.is_saved);
   update.set_is_temporary(session.is_temporary);
   const ClusterView& view = context_->view;
-  const auto get_send_rate = [&](const NodeId& node) {
-    return view.IsReachable(node) ? view.nodes.at(node).send_bits_per_second : 0;
-  };
   const NodeId& holder = ready_standby.empty() ? former_standby : ready_standby;
   for (int index = complete_span_count_; index < sent_span_count_; ++index) {
     const SessionSpans::Span& span = spans[index];
     const NodeId& source =
         view.IsReachable(holder) && holder != standby_ ? holder : span.other_holder;
-    if (!span.IsOnOwner() ||
-        get_send_rate(source) > kMinSourceRateFactor * get_send_rate(view.self))
+    if (!span.IsOnOwner() || IsFasterSource(view, source))
       (*update.mutable_span_sources())[index] = source;
   }
   if (known_span_count_ == 0) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "cluster/lease.h"
 #include "cluster/worker/session_spans.h"
 
@@ -27,6 +29,8 @@ class StandbyFeed {
   // The node from which the standby fetches the session's initial spans.
   const NodeId& GetSource() const { return source_; }
   void SetSource(const NodeId& source) { source_ = source; }
+  // Later updates add no span beyond the first `span_count`, if that is set.
+  void SetSpanLimit(std::optional<int> span_count) { span_limit_ = span_count; }
 
   // True if the standby has confirmed the session's initial spans, and then those that were added
   // while it copied them. It need not have the latest span: in a fast decode, every status answers
@@ -40,6 +44,7 @@ class StandbyFeed {
   NodeId standby_;
   bool replaces_standby_;
   NodeId source_;
+  std::optional<int> span_limit_;
   uint64_t copy_id_;
   int sent_span_count_ = 0;
   int known_span_count_ = 0;
@@ -49,5 +54,8 @@ class StandbyFeed {
   int completed_round_count_ = 0;
   Lease lease_;
 };
+
+// True if `node` should send a span in place of its owner, `view.self`.
+bool IsFasterSource(const ClusterView& view, const NodeId& node);
 
 }  // namespace seqsplit

@@ -162,8 +162,8 @@ class StandbySelector {
   // A holder is taken at once. A new copy waits for the earlier ones, and for a link with few
   // others, so that a fast link or a returning node takes most of them.
   NodeId SelectSpare(const OwnedSession& session) {
-    if (slow_link_nodes_.contains(view_.self)) return {};
     const StandbySet& standbys = *session.standbys;
+    if (!standbys.HasFastSource(slow_link_nodes_)) return {};
     const auto standby_count = std::ssize(standbys.GetFeeds());
     const bool needs_copy = standbys.GetFeeds().back().IsReady() &&
                             session.token_count >= kTokenCountPerSpare * standby_count;
@@ -171,7 +171,8 @@ class StandbySelector {
     std::erase_if(nodes, [&](const NodeId& node) {
       return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||
              slow_link_nodes_.contains(node) ||
-             GetFreeShare(node, session.memory_bytes) < kMinFreeShareForNewSpare;
+             (!IsWrittenToDisk(node, session) &&
+              GetFreeShare(node, session.memory_bytes) < kMinFreeShareForNewSpare);
     });
     if (nodes.empty()) return {};
     const auto get_rate = [&](const NodeId& node) { return GetLinkRate(node); };

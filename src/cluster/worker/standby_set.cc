@@ -89,17 +89,24 @@ void StandbySet::SortFeeds() {
   });
 }
 
+bool StandbySet::HasFastSource(const std::set<NodeId>& slow_link_nodes) const {
+  return !slow_link_nodes.contains(context_.view.self) ||
+         (CountCopiedSpans() > 0 && !slow_link_nodes.contains(GetFirstStandby()));
+}
+
 void StandbySet::RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes) {
   const ClusterView& view = context_.view;
+  const bool has_fast_source = HasFastSource(slow_link_nodes);
   int standby_count = 0;
   std::vector<StandbyFeed> kept_feeds;
   for (StandbyFeed& feed : feeds_) {
     const NodeId& node = feed.GetStandby();
     if (!view.AcceptsTasks(node)) continue;
     if (node != move_target_ && node != successor_) {
-      const bool can_be_spare =
-          ComputeFreeMemoryShare(view.nodes.at(node), 0) >= kMinFreeShareWithSpares &&
-          !slow_link_nodes.contains(node) && !slow_link_nodes.contains(view.self);
+      const NodeView& state = view.nodes.at(node);
+      const bool has_room = (is_saved_ && state.stores_records) ||
+                            ComputeFreeMemoryShare(state, 0) >= kMinFreeShareWithSpares;
+      const bool can_be_spare = has_room && !slow_link_nodes.contains(node) && has_fast_source;
       if (standby_count >= (can_be_spare ? kMaxStandbyCount : 1)) continue;
       ++standby_count;
     }
@@ -127,6 +134,11 @@ void StandbySet::SendUpdates(const SpanOrigin& origin, const SessionSpans& sessi
   for (int index = 0; index < std::ssize(feeds_); ++index) {
     StandbyFeed& feed = feeds_[index];
     if (!feed.IsReady()) feed.SetSource(SelectSource(feed));
+    // A spare that asked the first standby for a span too early would turn to the slower owner.
+    feed.SetSpanLimit(index > 0 && !ready_standby.empty() &&
+                              IsFasterSource(context_.view, ready_standby)
+                          ? std::optional(CountCopiedSpans())
+                          : std::nullopt);
     const bool is_reserved = feed.GetStandby() == move_target_ || feed.GetStandby() == successor_;
     feed.SendUpdate(origin, session, is_reserved ? 0 : index, ready_standby, last_ready_standby_);
   }

@@ -24,9 +24,11 @@ class StandbySet {
   void SetMoveTarget(const NodeId& target);
   // Moves `node` to the front if it is a ready standby, unless a ready move target is there.
   void PreferStandby(const NodeId& node);
-  // Removes the standbys that accept no tasks, those beyond the limit, and spares that lack memory
-  // or are behind a slow link.
+  // Removes the standbys that accept no tasks, those beyond the limit, and spares that lack both
+  // memory and a disk, or are behind a slow link.
   void RemoveUnusableStandbys(const std::set<NodeId>& slow_link_nodes);
+  // True if the owner or its ready first standby has a link that can feed spares.
+  bool HasFastSource(const std::set<NodeId>& slow_link_nodes) const;
 
   // Sends the updates that are due.
   void SendUpdates(const SpanOrigin& origin, const SessionSpans& session);

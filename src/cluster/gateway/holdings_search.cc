@@ -1,6 +1,7 @@
 #include "cluster/gateway/holdings_search.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace seqsplit {
@@ -36,9 +37,16 @@ void HoldingsSearch::HandleReply(const NodeId& sender, const wire::HoldingsReply
   if (reply.is_gateway() && sender != context_.view.self) has_other_gateway_ = true;
   if (ignored_nodes_.contains(sender)) return;
   for (const wire::SpanIdentity& span : reply.spans()) holdings_.AddSpan(sender, span);
-  if (reply.has_orphaned_job() && context_.view.AcceptsTasks(sender)) orphaned_owner_ = sender;
+  if (reply.has_orphaned_job()) orphaned_owner_ = sender;
+  if (reply.is_decoding()) decoding_node_ = sender;
+  if (reply.has_standby_rank()) ranked_standbys_.emplace(reply.standby_rank(), sender);
   const bool is_expected = !reply.spans().empty() && expected_holders_.erase(sender) > 0;
   if (orphaned_owner_ || (is_expected && expected_holders_.empty())) pending_nodes_.clear();
+}
+
+std::vector<NodeId> HoldingsSearch::ListStandbys() const {
+  const auto nodes = std::views::values(ranked_standbys_);
+  return {nodes.begin(), nodes.end()};
 }
 
 std::set<NodeId> HoldingsSearch::ListCoveredNodes() const {

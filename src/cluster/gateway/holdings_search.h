@@ -3,6 +3,8 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "cluster/session_context.h"
 #include "cluster/spans/holding_set.h"
@@ -25,8 +27,14 @@ class HoldingsSearch {
 
   const HoldingSet& GetHoldings() const { return holdings_; }
 
-  // Returns the node that still decodes the response for an earlier gateway, if any.
-  const std::optional<NodeId>& GetOrphanedOwner() const { return orphaned_owner_; }
+  // Returns the node that still decodes the response for an earlier gateway, if any. It can have
+  // replied before it noticed the loss of that gateway.
+  const std::optional<NodeId>& GetOrphanedOwner() const {
+    return orphaned_owner_ || has_other_gateway_ ? orphaned_owner_ : decoding_node_;
+  }
+
+  // Returns the nodes with a complete standby copy, the owner's first choice first.
+  std::vector<NodeId> ListStandbys() const;
 
   // True if another node is generating the response for a client of its own.
   bool HasOtherGateway() const { return has_other_gateway_; }
@@ -44,6 +52,8 @@ class HoldingsSearch {
   std::set<NodeId> compute_nodes_;
   HoldingSet holdings_;
   std::optional<NodeId> orphaned_owner_;
+  std::optional<NodeId> decoding_node_;
+  std::set<std::pair<int, NodeId>> ranked_standbys_;
   bool has_other_gateway_ = false;
 };
 

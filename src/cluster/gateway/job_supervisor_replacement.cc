@@ -177,22 +177,32 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
   if (is_move && replacement.ready_standbys.empty()) request.required_owner.reset();
   request.excluded_nodes.merge(std::exchange(excluded_nodes_, {}));
   request.excluded_nodes.insert(mismatched_nodes_.begin(), mismatched_nodes_.end());
-  // The node with most of the spans usually gives the next token soonest. The planner alone weighs
-  // each node's sessions too, which a later move can balance.
+  // The owner has divided its sessions among their standbys, so gateways that follow its order
+  // choose different nodes. Otherwise the node with most of the spans usually gives the next token
+  // soonest. The planner alone weighs each node's sessions too, which a later move can balance.
+  std::vector<NodeId> standbys = replacement.ready_standbys;
+  if (standbys.empty()) standbys = search.ListStandbys();
+  std::erase_if(standbys, [&](const NodeId& node) {
+    return request.excluded_nodes.contains(node) || !context_.view.AcceptsTasks(node);
+  });
   const std::string& response_id = header_->response_id();
   const std::optional<NodeId> holder =
-      replacement.ready_standbys.empty()
+      standbys.empty()
           ? holdings.FindLargestHolder(XXH3_64bits(response_id.data(), response_id.size()))
-          : replacement.ready_standbys.front();
+          : standbys.front();
   ClusterView view = context_.view;
   if (!context_.may_use_workers(*header_)) {
     for (const auto& [node, state] : view.nodes) {
       if (!state.parent.empty()) request.excluded_nodes.insert(node);
     }
   }
-  // An orphaned job has its memory already.
-  if (const std::optional<NodeId>& owner = search.GetOrphanedOwner(); owner && !is_move)
-    view.nodes.at(*owner).memory_budget_bytes = 0;
+  // An orphaned job has its memory already. On a draining node it decodes until it has moved.
+  const bool adopts_job = !is_move && view.IsReachable(request.required_owner.value_or(NodeId()));
+  if (adopts_job) {
+    NodeView& owner = view.nodes.at(*request.required_owner);
+    owner.memory_budget_bytes = 0;
+    owner.is_draining = false;
+  }
   Result<Placement> placement =
       SelectPlacement(context_.planner, std::move(view), request, holder, response_id);
   if (!job_ && !placement) placement = SelectStageOrWait(request, placement.error());
@@ -214,8 +224,10 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
   // A move's timeout is derived from the time of a copy, which a rebuild can exceed.
   if (replacement.is_rebuild)
     replacement.timeout_time = std::max(replacement.timeout_time, context_.GetTime() + 2 * time);
-  replacement.step.emplace<Candidate>(std::make_unique<GatewayJob>(
-      context_, BuildRecoveryAssignment(*placement), std::move(encoded)));
+  wire::JobAssignment assignment = BuildRecoveryAssignment(*placement);
+  assignment.set_adopts_job(adopts_job);
+  replacement.step.emplace<Candidate>(
+      std::make_unique<GatewayJob>(context_, std::move(assignment), std::move(encoded)));
 }
 
 // A response that the idle nodes could place waits for memory, and keeps new requests out. Any

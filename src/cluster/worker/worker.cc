@@ -179,9 +179,11 @@ void Worker::MaintainStandbys() {
 }
 
 std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
-    const std::string& response_id) const {
+    const std::string& response_id, bool is_gateway_lost) const {
   return std::ranges::find_if(jobs_, [&](const auto& entry) {
-    return entry.second.GetResponseId() == response_id && entry.second.IsOrphaned();
+    const WorkerJob& job = entry.second;
+    return job.GetResponseId() == response_id &&
+           (is_gateway_lost ? job.HasGenerated() : job.IsOrphaned());
   });
 }
 
@@ -195,6 +197,11 @@ void Worker::AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& 
   };
   add_spans(cache_);
   add_spans(files_);
+  if (const std::optional<int> rank = standby_copies_.FindRank(query.response_id()))
+    reply.set_standby_rank(*rank);
+  // Unless the job is known to be orphaned, only the spans that this node can provide are listed.
+  const auto decode = FindOrphanedJob(query.response_id(), /*is_gateway_lost=*/true);
+  reply.set_is_decoding(decode != jobs_.end());
   const auto orphan = FindOrphanedJob(query.response_id());
   if (orphan == jobs_.end()) return;
   reply.set_has_orphaned_job(true);
@@ -204,7 +211,7 @@ void Worker::AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& 
 }
 
 void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment) {
-  const auto orphan = FindOrphanedJob(assignment.header().response_id());
+  const auto orphan = FindOrphanedJob(assignment.header().response_id(), assignment.adopts_job());
   if (orphan == jobs_.end() || orphan->first.first == key.first) return;
   auto entry = jobs_.extract(orphan);
   if (!entry.mapped().ChangeGateway(key.first, assignment)) return entry.mapped().StopTasks();

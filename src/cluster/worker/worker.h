@@ -65,7 +65,8 @@ class Worker {
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
   void RemoveJob(const JobKey& key);
   void RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remove);
-  std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
+  std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id,
+                                                              bool is_gateway_lost = false) const;
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
   Status CheckLocalInputs(const WorkerJob& job) const;
   void AdvanceFileReads();

@@ -142,6 +142,11 @@ void JobSupervisor::HandlePlanReply(const wire::PlanReply& reply) {
                                                   predicted_time))) {
     return RetryReplacement();
   }
+  if (const std::optional<Duration> time_to_refusal = negotiation_->GetTimeToRefusal();
+      job_ && time_to_refusal &&
+      !DoesHedgeSaveDeadline(context_.view, *job_, predicted_time, *time_to_refusal)) {
+    return RetryReplacement();
+  }
   const Duration required_time =
       reply.has_deferral() ? context_.timing.progress_interval : predicted_time;
   const bool is_admitted = request.is_admitted() || proposal.inherits_admission();

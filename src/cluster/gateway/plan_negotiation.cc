@@ -59,7 +59,12 @@ void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
   const JobProgress& progress = job.GetProgress();
   const Plan plan = DecodePlan(request_.replaced_plan());
   std::set<NodeId> kept_nodes;
+  // The tasks of one prompt are of no use to another.
+  const bool keeps_prompt =
+      !CanShortenPrompt() &&
+      header_.prompt_tokens_size() == job.GetAssignment().header().prompt_tokens_size();
   for (const wire::PlacedTask* task : progress.ListUnaffectedTasks(failed_nodes)) {
+    if (!keeps_prompt) break;
     kept_nodes.insert(task->node());
     std::vector<ContextSpan> spans = ListProducibleContext(plan, DecodeRange(task->range()));
     for (const wire::TaskInput& input : task->inputs()) {
@@ -83,6 +88,20 @@ void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
   }
 }
 
+// After its first plan, a request reads less only if that can save its deadline.
+bool PlanNegotiation::CanShortenPrompt() const {
+  return prompt_variants_.HasShorterPrompts() &&
+         (proposal_id_ == 0 ||
+          (GetRemainingTime() > Duration() && GetRemainingTime() < context_.default_deadline));
+}
+
+std::optional<Duration> PlanNegotiation::GetTimeToRefusal() const {
+  if (request_.work_class() != wire::WORK_CLASS_DEADLINE || has_inherited_admission_ ||
+      IsRefusalDue(context_.timing.delivery_interval))
+    return std::nullopt;
+  return GetRemainingTime() - context_.timing.delivery_interval;
+}
+
 bool PlanNegotiation::IgnoreCache(const NodeId& node) {
   if (std::ranges::count(request_.stale_cache_nodes(), node) > 0) return false;
   request_.add_stale_cache_nodes(node);
@@ -91,7 +110,7 @@ bool PlanNegotiation::IgnoreCache(const NodeId& node) {
 
 void PlanNegotiation::RequestPlan(const std::set<NodeId>& excluded_nodes) {
   request_.set_request_id(context_.CreateId());
-  prompt_variants_.DescribePrompts(header_, request_);
+  prompt_variants_.DescribePrompts(header_, CanShortenPrompt(), request_);
   request_.mutable_excluded_nodes()->Assign(excluded_nodes.begin(), excluded_nodes.end());
   request_time_ = context_.GetTime();
   SendRequest();

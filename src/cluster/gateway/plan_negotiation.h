@@ -51,11 +51,15 @@ class PlanNegotiation {
   // True if the request must be refused because at most `margin` of its deadline remains. Never
   // for a flex request, or for one that has inherited the admission of a lost gateway.
   bool IsRefusalDue(Duration margin) const;
+  // Returns the time in which a request with at most the default deadline needs its first token.
+  // Returns nothing for any other request, and once that time has passed.
+  std::optional<Duration> GetTimeToRefusal() const;
   int CountResplits() const { return resplit_count_; }
   // The request_id of the latest accepted proposal, or 0.
   uint64_t GetProposalId() const { return proposal_id_; }
 
  private:
+  bool CanShortenPrompt() const;
   const NodeId& SelectScheduler() const;
   void SendRequest();
 

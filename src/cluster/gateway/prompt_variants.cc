@@ -12,7 +12,7 @@ PromptVariants::PromptVariants(std::vector<PromptVariant> variants)
   if (variants_.empty()) variants_.emplace_back();
 }
 
-void PromptVariants::DescribePrompts(wire::ResponseHeader header,
+void PromptVariants::DescribePrompts(wire::ResponseHeader header, bool offers_shorter_prompts,
                                      wire::PlanRequest& request) const {
   const auto describe_prompt = [&](const PromptVariant& variant, auto& prompt) {
     SetKeptRanges(header, variant.kept_ranges, variant.gap_tokens, variant.excerpt_note);
@@ -22,6 +22,7 @@ void PromptVariants::DescribePrompts(wire::ResponseHeader header,
   };
   describe_prompt(variants_.front(), request);
   request.clear_shorter_prompts();
+  if (!offers_shorter_prompts) return;
   for (const PromptVariant& variant : std::span(variants_).subspan(1)) {
     describe_prompt(variant, *request.add_shorter_prompts());
   }
@@ -30,7 +31,8 @@ void PromptVariants::DescribePrompts(wire::ResponseHeader header,
 void PromptVariants::ApplyProposal(const wire::PlanReply::Proposal& proposal,
                                    wire::ResponseHeader& header) {
   // Workers refuse a plan that does not cover its prompt, so a wrong index computes nothing.
-  variants_ = {variants_[std::min<size_t>(proposal.prompt_index(), variants_.size() - 1)]};
+  const auto index = std::clamp<ptrdiff_t>(proposal.prompt_index(), 0, std::ssize(variants_) - 1);
+  variants_.erase(variants_.begin(), variants_.begin() + index);
   *header.mutable_plan() = proposal.plan();
   SetKeptRanges(header, variants_.front().kept_ranges, variants_.front().gap_tokens,
                 variants_.front().excerpt_note);

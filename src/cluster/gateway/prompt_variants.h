@@ -7,18 +7,20 @@
 
 namespace seqsplit {
 
-// The prompts that a new request may read, until the scheduler has chosen one.
+// The prompts that a new request may read, the longest first.
 class PromptVariants {
  public:
   // `variants` are those of GenerateCall.
   explicit PromptVariants(std::vector<PromptVariant> variants);
 
   // Sets the fields of `request` that describe the prompts of `header`.
-  void DescribePrompts(wire::ResponseHeader header, wire::PlanRequest& request) const;
+  void DescribePrompts(wire::ResponseHeader header, bool offers_shorter_prompts,
+                       wire::PlanRequest& request) const;
 
-  // Sets the plan and the prompt of `header`. Only that variant remains, so that a re-split reads
-  // as much as the plan that it replaces.
+  // Sets the plan and the prompt of `header`. The longer variants are dropped, so that a re-split
+  // reads no more than the plan that it replaces.
   void ApplyProposal(const wire::PlanReply::Proposal& proposal, wire::ResponseHeader& header);
+  bool HasShorterPrompts() const { return variants_.size() > 1; }
 
  private:
   std::vector<PromptVariant> variants_;

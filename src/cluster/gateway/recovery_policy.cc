@@ -103,6 +103,14 @@ bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
   return IsSignificantlyShorter(predicted_time, remaining_time);
 }
 
+// A node that has stalled briefly can catch up, but a candidate that is too slow cannot.
+bool DoesHedgeSaveDeadline(const ClusterView& view, const GatewayJob& job, Duration predicted_time,
+                           Duration time_to_refusal) {
+  return predicted_time <= time_to_refusal &&
+         (FindSuspectedNode(view, job) ||
+          !IsSignificantlyShorter(job.ProjectRemainingTime(), time_to_refusal));
+}
+
 bool IsTakeover(const Plan& plan, const Placement& placement) {
   return placement.tasks.front().range.begin + kBlockTokenCount >= plan.slices.back().end;
 }

@@ -35,6 +35,10 @@ std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, co
 bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
                        const std::set<NodeId>& avoided_nodes, Duration predicted_time);
 
+// True if a candidate can give the first token within `time_to_refusal`, and `job` may not.
+bool DoesHedgeSaveDeadline(const ClusterView& view, const GatewayJob& job, Duration predicted_time,
+                           Duration time_to_refusal);
+
 // True if `placement` computes no whole block of the prompt. Any other placement is a rebuild.
 bool IsTakeover(const Plan& plan, const Placement& placement);
 

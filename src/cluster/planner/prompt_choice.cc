@@ -60,7 +60,8 @@ double ComputeOccupiedSeconds(const ClusterView& view, const Proposal& proposal)
 
 std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const ClusterView& view,
                                                   std::span<const NewRequest> variants,
-                                                  const std::optional<ExpectedArrivals>& arrivals) {
+                                                  const std::optional<ExpectedArrivals>& arrivals,
+                                                  Duration sufficient_time) {
   std::vector<PromptChoice> choices;
   Refusal refusal;
   for (int index = 0; index < std::ssize(variants); ++index) {
@@ -79,7 +80,12 @@ std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const 
   };
   const PromptChoice& fastest = *std::ranges::min_element(choices, {}, get_occupied_seconds);
   for (PromptChoice& choice : choices) choice.service_seconds = get_occupied_seconds(fastest);
-  if (!arrivals) return fastest;
+  if (!arrivals) {
+    const auto sufficient = std::ranges::find_if(choices, [&](const PromptChoice& choice) {
+      return choice.proposal.predicted_first_token_time <= sufficient_time;
+    });
+    return sufficient != choices.end() ? *sufficient : fastest;
+  }
   const double backlog_seconds =
       ConvertToSeconds(fastest.proposal.predicted_first_token_time -
                        fastest.proposal.placement.tasks.back().predicted_busy_time);

@@ -25,8 +25,10 @@ struct PromptChoice {
 // `variants` describe one request, in order of preference. Returns the first that is admitted and
 // leaves nearly as much room for `arrivals` as the fastest does; without `arrivals`, the fastest.
 // If none is admitted, returns a busy refusal if there is one, and otherwise that of the last.
+// Without `arrivals`, the first variant with a first token within `sufficient_time` prevails.
 std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const ClusterView& view,
                                                   std::span<const NewRequest> variants,
-                                                  const std::optional<ExpectedArrivals>& arrivals);
+                                                  const std::optional<ExpectedArrivals>& arrivals,
+                                                  Duration sufficient_time = {});
 
 }  // namespace seqsplit

@@ -172,9 +172,12 @@ wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRe
                             .service_seconds = arrival_rate_.GetServiceSeconds()};
   if (request.work_class() == wire::WORK_CLASS_DEADLINE)
     arrivals.requests_per_second = arrival_rate_.GetRequestsPerSecond(context_.GetTime());
-  // An admitted request has lost time to a fault, so it reads its fastest prompt.
-  const auto choice = ChoosePrompt(context_.planner, view, variants.planner_requests,
-                                   request.is_admitted() ? std::nullopt : std::optional(arrivals));
+  // An admitted request has lost time to a fault, so it reads its fastest prompt, unless a longer
+  // one leaves half of a re-split's remaining time.
+  const Duration sufficient_time(request.has_replaced_plan() ? request.deadline_us() / 2 : 0);
+  const auto choice =
+      ChoosePrompt(context_.planner, view, variants.planner_requests,
+                   request.is_admitted() ? std::nullopt : std::optional(arrivals), sufficient_time);
   if (ShouldAwaitRunningPrefill(key, request, choice ? &choice->proposal : nullptr))
     return EncodeDeferral();
   if (!choice) return ReviewRefusal(key, variants, view, choice.error());

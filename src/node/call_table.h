@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/inheriting_mutex.h"
 #include "cluster/cluster_service.h"
 #include "cluster/node_core.h"
 
@@ -41,7 +42,7 @@ class CallTable final : public ClusterService {
 
  private:
   const std::function<void(CoreInput)> post_input_;
-  mutable std::mutex mutex_;
+  mutable InheritingMutex mutex_;
   std::shared_ptr<const ClusterSettings> settings_;
   std::map<CallId, std::shared_ptr<EventHandler>> handlers_;
   std::set<CallId> open_stream_ids_;

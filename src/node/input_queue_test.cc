@@ -19,7 +19,7 @@ TEST(InputQueueTest, CallThatTheEventLoopStartsPrecedesItsCloseByAnotherThread) 
     queue.PostInput(CallStarted{1, RetainRecordCall{"response"}});
     std::thread([&] { queue.PostInput(CallClosed{1}); }).join();
   });
-  event_loop.run();
+  while (is_start.size() < 2) event_loop.run_one();
   EXPECT_THAT(is_start, testing::ElementsAre(true, false));
 }
 

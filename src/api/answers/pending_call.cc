@@ -3,11 +3,13 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <deque>
 #include <mutex>
 #include <variant>
 
+#include "base/inheriting_mutex.h"
 #include "cluster/serialized_tokens.h"
 
 namespace seqsplit {
@@ -15,7 +17,7 @@ namespace seqsplit {
 namespace asio = boost::asio;
 
 // Shared with the cluster's thread, which can deliver an event after the server is destroyed.
-struct PendingCall::EventQueue {
+struct PendingCall::EventQueue : std::enable_shared_from_this<EventQueue> {
   void PushEvent(ClientEvent event) {
     const std::scoped_lock lock(mutex);
     if (!wake_timer) return;
@@ -29,6 +31,15 @@ struct PendingCall::EventQueue {
     } else {
       events.emplace_back(std::move(event));
     }
+    // A post to the server's threads signals a condition variable, which in glibc before 2.41 waits
+    // until the threads that it woke earlier have run. With one waiting thread it never does.
+    static asio::thread_pool relay_thread(1);
+    asio::post(relay_thread, [queue = shared_from_this()] { queue->WakeCaller(); });
+  }
+
+  void WakeCaller() {
+    const std::scoped_lock lock(wake_mutex);
+    if (!wake_timer) return;
     asio::post(wake_timer->get_executor(), [timer = wake_timer] { timer->cancel(); });
   }
 
@@ -43,7 +54,8 @@ struct PendingCall::EventQueue {
     return std::get<ClientEvent>(std::move(event));
   }
 
-  std::mutex mutex;
+  InheritingMutex mutex;
+  std::mutex wake_mutex;  // Taken before `mutex`. Either permits a read of wake_timer.
   // The tokens of a later choice wait here until the earlier choices have been delivered.
   std::deque<std::variant<ClientEvent, SerializedTokens>> events;
   std::shared_ptr<asio::steady_timer> wake_timer;  // Null once the call is closed.
@@ -62,6 +74,7 @@ PendingCall::PendingCall(const asio::any_io_executor& strand, ClusterService& cl
 
 PendingCall::~PendingCall() {
   cluster_.CloseCall(call_id_);
+  const std::scoped_lock wake_lock(queue_->wake_mutex);
   std::unique_lock lock(queue_->mutex);
   queue_->wake_timer.reset();
   const std::optional<CallId> retain_call_id = queue_->retain_call_id;

@@ -57,6 +57,7 @@ void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& 
   if (const uint64_t update_id = message.cache_update().update_id(); update_id != 0)
     context_.AddMessage(sender).mutable_cache_update_ack()->set_update_id(update_id);
   if (message.has_request_lease()) HandleLease(sender, message.request_lease());
+  if (message.has_move_refusal()) balancer_.HandleRefusal(sender, message.move_refusal().target());
   if (message.has_plan_request()) {
     const wire::PlanRequest& request = message.plan_request();
     wire::PlanReply reply = AnswerRequest({sender, request.request_number()}, request);

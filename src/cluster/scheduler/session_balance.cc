@@ -73,7 +73,8 @@ bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const Node
 }
 
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
-                                           const std::set<NodeId>& excluded_nodes) {
+                                           const std::set<NodeId>& excluded_nodes,
+                                           const std::set<NodeId>& excluded_sources) {
   const auto is_eligible = [&](const NodeId& node) {
     return view.AcceptsTasks(node) && !excluded_nodes.contains(node);
   };
@@ -82,7 +83,9 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   std::tuple best_rank(Duration::max(), 0, Duration::max(), Duration::max());
   for (const auto& [source_id, source] : view.nodes) {
     const Duration source_time = PredictStepTime(planner, source, 0, 0);
-    if (!is_eligible(source_id) || source_time <= kMinBalancedStepTime) continue;
+    if (!is_eligible(source_id) || excluded_sources.contains(source_id) ||
+        source_time <= kMinBalancedStepTime)
+      continue;
     const int64_t token_count = GetMeanTokenCount(source);
     const int64_t cache_bytes =
         source.session_memory.stream_bytes / source.generating_session_count;
@@ -109,6 +112,12 @@ std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planne
   return move;
 }
 
+void SessionBalancer::HandleRefusal(const NodeId& source, const NodeId& target) {
+  refusal_times_[source] = context_.GetTime();
+  move_end_times_.erase(source);
+  move_end_times_.erase(target);
+}
+
 void SessionBalancer::BalanceSessions() {
   const Instant now = context_.GetTime();
   std::erase_if(move_end_times_, [&](const auto& entry) { return entry.second < now; });
@@ -118,8 +127,13 @@ void SessionBalancer::BalanceSessions() {
   }
   std::set<NodeId> moving_nodes;
   for (const auto& [node, time] : move_end_times_) moving_nodes.insert(node);
+  std::erase_if(refusal_times_, [&](const auto& entry) {
+    return now - entry.second > context_.timing.lease_duration;
+  });
+  std::set<NodeId> refusing_nodes;
+  for (const auto& [node, time] : refusal_times_) refusing_nodes.insert(node);
   const std::optional<SessionMove> move =
-      FindSessionMove(context_.view, context_.planner, moving_nodes);
+      FindSessionMove(context_.view, context_.planner, moving_nodes, refusing_nodes);
   // Equally loaded nodes take turns as the slowest one, so either end continues an imbalance.
   if (!move || (move->source != last_move_.source && move->target != last_move_.target))
     overload_start_time_ = now;

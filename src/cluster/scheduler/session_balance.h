@@ -38,7 +38,8 @@ bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const Node
 // Considers the nodes whose decode steps threaten the stream rate. Returns the move that shortens
 // the slowest step substantially, or else the quickest one from the node with the most sessions.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,
-                                           const std::set<NodeId>& excluded_nodes);
+                                           const std::set<NodeId>& excluded_nodes,
+                                           const std::set<NodeId>& excluded_sources = {});
 
 // Advises the owners of the moves of FindSessionMove, while this node is the scheduler.
 class SessionBalancer {
@@ -46,10 +47,13 @@ class SessionBalancer {
   explicit SessionBalancer(SessionContext& context) : context_(context) {}
 
   void BalanceSessions();
+  // `source` has no session that can move, so another node's sessions can go to `target` at once.
+  void HandleRefusal(const NodeId& source, const NodeId& target);
 
  private:
   SessionContext& context_;
   std::map<NodeId, Instant> move_end_times_;
+  std::map<NodeId, Instant> refusal_times_;
   SessionMove last_move_;  // The previous result of FindSessionMove.
   Instant overload_start_time_;
 };

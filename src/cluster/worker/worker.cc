@@ -67,7 +67,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       for (auto& [key, job] : jobs_) job.HandleHoldingsReply(sender, message.holdings_reply());
       return;
     case wire::SessionMessage::kMoveAdviceForOwner:
-      return ForwardMoveAdvice(message.move_advice_for_owner());
+      return ForwardMoveAdvice(sender, message.move_advice_for_owner());
     case wire::SessionMessage::kHeadLease:
       return head_service_.HandleLease(sender, message.head_lease(),
                                        BuildLedger().CountFreeBytes());
@@ -251,11 +251,14 @@ void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
 
 // Prefers sessions whose copy on the target is ready, then those that need a copy anyway, then
 // those with the most tokens left for each byte to copy.
-void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
+void Worker::ForwardMoveAdvice(const NodeId& scheduler, const wire::MoveAdvice& advice) {
   if (!context_.view.AcceptsTasks(advice.target())) return;
+  const NodeView& target = context_.view.nodes.at(advice.target());
   std::vector<std::tuple<bool, bool, double, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
-    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
+    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount ||
+        !IsLoadMoveRepaid(context_.planner, context_.GetSelf(), target, job.CountTokens()))
+      continue;
     const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();
     candidates.emplace_back(
         std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
@@ -263,8 +266,9 @@ void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
         key);
   }
   std::ranges::sort(candidates, std::greater());
-  int64_t movable_bytes = CountMovableBytes(context_.view.nodes.at(advice.target()));
-  for (int moved_count = 0; const auto& candidate : candidates) {
+  int64_t movable_bytes = CountMovableBytes(target);
+  int moved_count = 0;
+  for (const auto& candidate : candidates) {
     const auto& key = std::get<JobKey>(candidate);
     const int64_t cache_bytes = jobs_.at(key).GetSession().cache_bytes;
     if (cache_bytes > movable_bytes || moved_count++ >= advice.session_count()) continue;
@@ -273,6 +277,7 @@ void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
     forwarded.set_job_id(key.second);
     forwarded.set_target(advice.target());
   }
+  if (moved_count == 0) *context_.AddMessage(scheduler).mutable_move_refusal() = advice;
 }
 
 std::vector<HeadCandidate> Worker::ListHeadCandidates() const {

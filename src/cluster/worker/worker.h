@@ -73,7 +73,7 @@ class Worker {
   void MaintainStandbys();
   Status CheckDeadline(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
-  void ForwardMoveAdvice(const wire::MoveAdvice& advice);
+  void ForwardMoveAdvice(const NodeId& scheduler, const wire::MoveAdvice& advice);
   void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause,
                          bool lacks_input = false);
   std::vector<HeadCandidate> ListHeadCandidates() const;

@@ -177,7 +177,13 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
                          .lease = Lease(context_)})
           .first->second;
   subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
-  subscriber.received_layer_count = subscription.first_layer();
+  if (std::exchange(subscriber.received_layer_count, subscription.first_layer()) <
+      subscription.first_layer()) {
+    subscriber.progress_time = context_.GetTime();
+  } else if (IsBehindOtherTransfers(subscriber)) {
+    context_.AddMessage(sender).mutable_span_delay()->set_subscription_id(
+        subscription.subscription_id());
+  }
   subscriber.lease.Renew();
   if (subscriber.received_layer_count >= subscriber.part_end_layer) subscriber.part_byte_count = 0;
   if (subscriber.part_byte_count > 0) return;
@@ -188,6 +194,32 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
   if (subscriber.span || !subscription.is_background()) return;
   context_.AddMessage(sender).mutable_span_absence()->set_subscription_id(
       subscription.subscription_id());
+}
+
+// Some of its chunks are queued, and the uplink has recently carried chunks that precede them.
+bool SpanExchange::IsBehindOtherTransfers(const Subscriber& subscriber) const {
+  if (subscriber.lane != Lane::kBulk || subscriber.next_layer <= subscriber.received_layer_count)
+    return false;
+  return std::ranges::any_of(subscribers_, [&](const auto& entry) {
+    const Subscriber& other = entry.second;
+    return other.lane == Lane::kBulk && other.order.priority < subscriber.order.priority &&
+           other.progress_time > context_.GetTime() - context_.timing.lease_duration;
+  });
+}
+
+void SpanExchange::HandleDelay(const NodeId& sender, const wire::SpanDelay& delay) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.source == sender && subscription.id == delay.subscription_id())
+      subscription.delay_end_time = context_.GetTime() + context_.timing.renewal_interval;
+  }
+}
+
+bool SpanExchange::IsDelayed(int64_t priority) const {
+  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+    if (context_.GetTime() >= subscription.delay_end_time) return false;
+    const FetchHandle fetch = subscription.fetch.lock();
+    return fetch && fetch->order.priority == priority;
+  });
 }
 
 void SpanExchange::HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence) {

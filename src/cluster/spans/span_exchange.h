@@ -52,6 +52,9 @@ class SpanExchange {
   void HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence);
   // True if the source of a background fetch has replied that it lacks the span.
   bool IsAbsent(const FetchHandle& fetch) const;
+  void HandleDelay(const NodeId& sender, const wire::SpanDelay& delay);
+  // True if a source has just replied that a fetch with `priority` waits behind other transfers.
+  bool IsDelayed(int64_t priority) const;
   void HandleConnectionReset(const NodeId& peer);
   void HandleTick();
 
@@ -76,6 +79,7 @@ class SpanExchange {
     uint64_t id = 0;
     Lease lease;
     bool is_absent = false;
+    Instant delay_end_time = Instant::min();
   };
   struct Subscriber {
     std::string name;
@@ -90,6 +94,7 @@ class SpanExchange {
     // The layers that are being read or sent, if the whole span does not fit in the budget.
     int part_end_layer = 0;
     int64_t part_byte_count = 0;
+    Instant progress_time = Instant::min();  // When received_layer_count last grew.
 
     MemoryRole GetRole() const {
       return lane == Lane::kBulk ? MemoryRole::kPrefill : MemoryRole::kStandby;
@@ -97,6 +102,7 @@ class SpanExchange {
   };
 
   bool StoreChunk(const std::string& name, int layer, SharedBytes bytes, uint64_t checksum);
+  bool IsBehindOtherTransfers(const Subscriber& subscriber) const;
   bool IsReadAheadFull() const;
   void StartFileRead(const NodeId& peer, Subscriber& subscriber,
                      const wire::SpanFileMetadata& file);

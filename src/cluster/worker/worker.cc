@@ -48,6 +48,8 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       return exchange_.HandleUnsubscription(sender, message.span_unsubscription());
     case wire::SessionMessage::kSpanAbsence:
       return exchange_.HandleAbsence(sender, message.span_absence());
+    case wire::SessionMessage::kSpanDelay:
+      return exchange_.HandleDelay(sender, message.span_delay());
     case wire::SessionMessage::kSpanChunk:
       if (exchange_.HandleChunk(sender, message.span_chunk(), attachment)) {
         ImportChunks();

@@ -16,8 +16,9 @@ constexpr int kNewRequestShareDivisor = 4;
 
 std::optional<Duration> Worker::FindQueueTime(int64_t priority) const {
   std::optional<Duration> time;
-  // A job shows no progress until a whole file is read, which must not count as a stall.
-  if (exchange_.IsReadingFiles()) time = Duration();
+  // A job shows no progress until a whole file is read, or while its source sends more urgent
+  // chunks. Neither must count as a stall.
+  if (exchange_.IsReadingFiles() || exchange_.IsDelayed(priority)) time = Duration();
   for (const auto& [key, job] : jobs_) {
     if (job.GetPriority() < priority && !job.HasGenerated())
       time = time.value_or(Duration()) + job.ProjectBacklog();

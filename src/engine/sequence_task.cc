@@ -114,7 +114,9 @@ Resumable SequenceTask::RunPrefill() {
     options.on_logits = [this](int, int position, std::span<const float> logits) {
       AcceptLogits(position, logits);
     };
-  } else {
+  }
+  const bool emits_in_prefill = !command_.generates || command_.emits_rows_in_prefill;
+  if (emits_in_prefill) {
     options.on_layer_projected = [this](int layer) { EmitOutputs(layer); };
   }
   if (pending_matcher_.valid()) {
@@ -146,6 +148,7 @@ Resumable SequenceTask::RunPrefill() {
   for (wire::Token& token : new_tokens_) EmitToken(std::move(token));
   pass.reset();
   cache_.ReleaseTransientContext();
+  if (emits_in_prefill) co_return Status();
   // No task waits for a generating task's rows, so they do not delay its first token.
   // It does not yield here, because a preempting prefill would then stall the stream.
   for (int layer = 0; layer < runtime_.shape.layer_count; ++layer) EmitOutputs(layer);

@@ -33,6 +33,8 @@ struct StartTask {
   TokenRange range;
   std::vector<ContextSpan> outputs;  // A subset of ListProducibleContext(plan, range).
   bool generates = false;
+  // A generating task emits its outputs layer by layer, instead of after its first token.
+  bool emits_rows_in_prefill = false;
   std::vector<wire::Token> known_tokens;
   // The runnable prefill with the lowest (priority, range.begin) runs. Preemption takes a few
   // milliseconds.

@@ -58,7 +58,7 @@ int FakeTask::GetLayerCount() const { return GetFakeModel(plan_.model_hash).mode
 bool FakeTask::IsDecoding() const { return layer_ == GetLayerCount(); }
 
 void FakeTask::ProjectLayer(std::vector<ExecutorEvent>& events) {
-  if (command_.generates) return;
+  if (command_.generates && !command_.emits_rows_in_prefill) return;
   for (const ContextSpan& span : command_.outputs) EmitChunk(span, layer_, events);
 }
 
@@ -94,6 +94,7 @@ void FakeTask::FinishPrefill(std::vector<ExecutorEvent>& events) {
   }
   EmitToken(events);
   for (const ContextSpan& span : command_.outputs) {
+    if (command_.emits_rows_in_prefill) break;
     for (int layer = 0; layer < GetLayerCount(); ++layer) EmitChunk(span, layer, events);
   }
   if (command_.known_tokens.back().finish_reason() != wire::FINISH_REASON_NONE) End({}, events);

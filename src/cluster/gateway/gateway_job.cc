@@ -47,6 +47,7 @@ void GatewayJob::SendRenewal(const NodeId& node, std::optional<int> resend_from_
   wire::LeaseRenewal& renewal = *context_.AddMessage(node, lane).mutable_lease_renewal();
   renewal.set_job_id(GetId());
   renewal.set_move_target(move_target_);
+  renewal.set_keeps_only_outputs(!IsInPrefill() && node != GetOwner());
   if (resend_from_token_index) renewal.set_resend_from_token_index(*resend_from_token_index);
 }
 
@@ -109,8 +110,11 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
 
 void GatewayJob::HandleTick() {
   if (!lease_.RenewIfDue(/*reports_progress=*/IsInPrefill())) return;
+  // Until a standby is ready, the other nodes have the only second copy of their outputs.
+  const bool awaits_standby =
+      !GetStandby().empty() && !progress_.GetOwnerReport().is_standby_ready();
   std::erase_if(grants_, [&](const auto& grant) {
-    const bool is_released = !IsInPrefill() && grant.first != GetOwner();
+    const bool is_released = !IsInPrefill() && !awaits_standby && grant.first != GetOwner();
     is_released ? SendRelease(grant.first) : SendRenewal(grant.first);
     return is_released;
   });

@@ -14,7 +14,8 @@ namespace seqsplit {
 namespace {
 
 // A session's newest blocks keep a ready copy current. Summaries are next, because a byte of them
-// saves more recomputation than a byte of rows. Spare copies are last, one session after another,
+// saves more recomputation than a byte of rows. The rows of a prefill precede them, because no
+// other node has those. Spare copies are last, one session after another,
 // and those of the sessions with the fewest copies first. A copy that moves counts as a first
 // spare.
 SendOrder GetCopyOrder(bool is_initial, const wire::StandbyUpdate& update,
@@ -22,7 +23,8 @@ SendOrder GetCopyOrder(bool is_initial, const wire::StandbyUpdate& update,
   if (!is_initial) return {.priority = 0};
   const int rank = update.replaces_standby() ? 1 : update.rank();
   if (rank > 0) return {.priority = int64_t{2} + rank};
-  return {.priority = DecodeSpan(span).kind == ContextKind::kRows ? 2 : 1};
+  return {.priority =
+              DecodeSpan(span).kind == ContextKind::kRows && !update.is_in_prefill() ? 2 : 1};
 }
 
 // Returns how many more bytes the node gives to spans that it could do without.
@@ -86,7 +88,7 @@ void StandbyCopies::HandleUpdate(const NodeId& owner, const wire::StandbyUpdate&
   if (copy.role == MemoryRole::kStandby) LoadSavedSpans(copy, build_ledger);
   if (is_waiting) {
     PauseFetches(copy);
-  } else if (!update.is_in_prefill() && !StartFetches(owner, update, copy)) {
+  } else if (!StartFetches(owner, update, copy)) {
     return RefuseCopy(key);
   }
 
@@ -207,6 +209,7 @@ bool StandbyCopies::StartFetches(const NodeId& owner, const wire::StandbyUpdate&
   for (size_t index = 0; index < copy.spans.size(); ++index) {
     CopiedSpan& copied = copy.spans[index];
     if (!copied.fetch) continue;
+    if (update.is_in_prefill() && DecodeSpan(copied.identity).kind != ContextKind::kRows) continue;
     const SpanPin span = copied.fetch->span;
     if (update.has_owner_released_spans()) cache_.MarkAsWholeContext(*span);
     if (cache_.IsComplete(*span)) continue;

@@ -39,6 +39,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kLeaseRenewal:
       return HandleLeaseRenewal(sender, message.lease_renewal());
     case wire::SessionMessage::kJobRelease:
+      kept_outputs_.RemoveSpans({sender, message.job_release().job_id()});
       return RemoveJob({sender, message.job_release().job_id()});
     case wire::SessionMessage::kCacheUpdateAck:
       return cache_.HandleUpdateAck(sender, message.cache_update_ack());
@@ -235,7 +236,12 @@ Status Worker::CheckDeadline(const wire::JobAssignment& assignment) const {
 
 void Worker::HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal) {
   const JobKey key(gateway, renewal.job_id());
-  if (const auto found = jobs_.find(key); found != jobs_.end()) {
+  const auto found = jobs_.find(key);
+  if (renewal.keeps_only_outputs()) {
+    if (found != jobs_.end()) kept_outputs_.AddSpans(key, found->second.ListSessionOutputs());
+    kept_outputs_.RenewLease(key);
+    RemoveJob(key);
+  } else if (found != jobs_.end()) {
     found->second.RenewLease(renewal);
   } else {
     SendFailureReport(key, wire::JobReport::STATE_UNKNOWN, "the node has no such job");
@@ -351,6 +357,7 @@ void Worker::HandleTick() {
   for (auto& [key, job] : jobs_) job.HandleTick(FindQueueTime(job.GetPriority()));
   prefill_meter_.HandleTick(IsIdle(), [&](TaskId task_id) { return FindJob(task_id) != nullptr; });
   standby_copies_.HandleTick();
+  kept_outputs_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();
   exchange_.HandleTick();

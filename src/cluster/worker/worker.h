@@ -10,6 +10,7 @@
 
 #include "cluster/heads/head_service.h"
 #include "cluster/replication.pb.h"
+#include "cluster/worker/kept_outputs.h"
 #include "cluster/worker/prefill_meter.h"
 #include "cluster/worker/standby_copies.h"
 #include "cluster/worker/worker_job.h"
@@ -60,7 +61,7 @@ class Worker {
   MemoryLedger BuildLedger() const;
 
  private:
-  using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
+  using JobKey = KeptOutputs::JobKey;
 
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
   void RemoveJob(const JobKey& key);
@@ -101,6 +102,7 @@ class Worker {
   SpanFiles files_;
   SpanExchange exchange_;
   StandbyCopies standby_copies_;
+  KeptOutputs kept_outputs_{context_};
   HeadService head_service_;
   HeadScheduler head_scheduler_;
   std::map<JobKey, WorkerJob> jobs_;

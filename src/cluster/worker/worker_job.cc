@@ -96,6 +96,8 @@ void WorkerJob::StartTasks() {
                   .range = DecodeRange(task.placed.range()),
                   .outputs = task.outputs,
                   .generates = task.placed.generates(),
+                  .emits_rows_in_prefill = work_class_ == wire::WORK_CLASS_LONG_DEADLINE ||
+                                           work_class_ == wire::WORK_CLASS_LONG_REBUILD,
                   .known_tokens = ParseKnownTokens(tokens_),
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent()});
@@ -111,6 +113,15 @@ std::vector<SpanPin> WorkerJob::ListLocalInputs() const {
     for (const SpanInput& input : task.inputs) {
       if (input.fetch->source == context_.view.self) spans.push_back(input.fetch->span);
     }
+  }
+  return spans;
+}
+
+std::vector<SpanPin> WorkerJob::ListSessionOutputs() const {
+  std::vector<SpanPin> spans;
+  for (const auto& [span, output] : outputs_) {
+    if (span.kind != ContextKind::kCoarseSummary && cache_.IsComplete(*output))
+      spans.push_back(output);
   }
   return spans;
 }

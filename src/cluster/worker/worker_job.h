@@ -41,6 +41,8 @@ class WorkerJob {
 
   // Returns the inputs whose source is this node.
   std::vector<SpanPin> ListLocalInputs() const;
+  // Returns the complete outputs that a new owner of the session would read.
+  std::vector<SpanPin> ListSessionOutputs() const;
   // True if a task computes `span` or fetches it from another node.
   bool ProvidesSpan(const SpanPin& span) const;
 

@@ -20,6 +20,7 @@ MemoryLedger Worker::BuildLedger() const {
   MemoryLedger ledger(context_.GetSelf().memory_budget_bytes);
   for (const auto& [key, job] : jobs_) job.AddToLedger(ledger);
   standby_copies_.AddToLedger(ledger);
+  kept_outputs_.AddToLedger(ledger);
   head_service_.AddToLedger(ledger);
   exchange_.AddToLedger(ledger);
   ledger.AddEngineBytes(MemoryRole::kOptional, external_memory_.optional_bytes);
@@ -85,7 +86,7 @@ bool Worker::ReleaseUnreservedMemory() {
     return true;
   }
   return standby_copies_.DropCopy(MemoryRole::kSpare) || ReleaseJobSpans(MemoryRole::kDuplicate) ||
-         standby_copies_.ReleaseSavedSpans();
+         standby_copies_.ReleaseSavedSpans() || kept_outputs_.ReleaseSpans();
 }
 
 bool Worker::ReleaseReservedMemory(const MemoryLedger& ledger) {

@@ -96,8 +96,7 @@ void WorkerJob::StartTasks() {
                   .range = DecodeRange(task.placed.range()),
                   .outputs = task.outputs,
                   .generates = task.placed.generates(),
-                  .emits_rows_in_prefill = work_class_ == wire::WORK_CLASS_LONG_DEADLINE ||
-                                           work_class_ == wire::WORK_CLASS_LONG_REBUILD,
+                  .emits_rows_in_prefill = work_class_ == wire::WORK_CLASS_LONG_DEADLINE,
                   .known_tokens = ParseKnownTokens(tokens_),
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent()});

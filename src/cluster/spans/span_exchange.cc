@@ -196,6 +196,22 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
       subscription.subscription_id());
 }
 
+void SpanExchange::ReportAbandonedSpan(const NodeId& sender,
+                                       const wire::SpanSubscription& subscription,
+                                       const std::function<bool(const SpanPin&)>& is_computed) {
+  if (!subscription.is_background() || files_.Contains(subscription.name())) return;
+  const SpanPin span = cache_.FindSpan(subscription.name());
+  const auto fetches_span = [&](const Subscription& own_subscription) {
+    const FetchHandle fetch = own_subscription.fetch.lock();
+    return fetch && fetch->span == span;
+  };
+  if (!span || cache_.IsComplete(*span) || std::ranges::any_of(subscriptions_, fetches_span) ||
+      is_computed(span))
+    return;
+  context_.AddMessage(sender).mutable_span_absence()->set_subscription_id(
+      subscription.subscription_id());
+}
+
 // Some of its chunks are queued, and the uplink has recently carried chunks that precede them.
 bool SpanExchange::IsBehindOtherTransfers(const Subscriber& subscriber) const {
   if (subscriber.lane != Lane::kBulk || subscriber.next_layer <= subscriber.received_layer_count)

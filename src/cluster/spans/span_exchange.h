@@ -48,6 +48,11 @@ class SpanExchange {
   // Returns false unless the chunk has the right checksum and is the next one of a span.
   bool HandleChunk(const NodeId& sender, const wire::SpanChunk& chunk, const SharedBytes& bytes);
   void HandleSubscription(const NodeId& sender, const wire::SpanSubscription& subscription);
+  // Tells a background subscriber that it needs another source if this node has only a part of the
+  // span, as an abandoned copy leaves, and neither fetches nor, by `is_computed`, computes the
+  // rest.
+  void ReportAbandonedSpan(const NodeId& sender, const wire::SpanSubscription& subscription,
+                           const std::function<bool(const SpanPin&)>& is_computed);
   void HandleUnsubscription(const NodeId& sender, const wire::SpanUnsubscription& unsubscription);
   void HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence);
   // True if the source of a background fetch has replied that it lacks the span.

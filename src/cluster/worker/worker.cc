@@ -44,7 +44,9 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kCacheUpdateAck:
       return cache_.HandleUpdateAck(sender, message.cache_update_ack());
     case wire::SessionMessage::kSpanSubscription:
-      return exchange_.HandleSubscription(sender, message.span_subscription());
+      exchange_.HandleSubscription(sender, message.span_subscription());
+      return exchange_.ReportAbandonedSpan(sender, message.span_subscription(),
+                                           std::bind_front(&Worker::IsSpanProvided, this));
     case wire::SessionMessage::kSpanUnsubscription:
       return exchange_.HandleUnsubscription(sender, message.span_unsubscription());
     case wire::SessionMessage::kSpanAbsence:
@@ -127,13 +129,15 @@ void Worker::RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remo
   }
 }
 
+bool Worker::IsSpanProvided(const SpanPin& span) const {
+  return std::ranges::any_of(jobs_,
+                             [&](const auto& entry) { return entry.second.ProvidesSpan(span); });
+}
+
 // A placement is made from reports of caches, and a span can have been evicted or erased since.
 Status Worker::CheckLocalInputs(const WorkerJob& job) const {
   for (const SpanPin& span : job.ListLocalInputs()) {
-    const auto provides_span = [&](const auto& entry) { return entry.second.ProvidesSpan(span); };
-    if (cache_.IsComplete(*span) || files_.Contains(span->name) ||
-        std::ranges::any_of(jobs_, provides_span))
-      continue;
+    if (cache_.IsComplete(*span) || files_.Contains(span->name) || IsSpanProvided(span)) continue;
     return MakeError(ErrorCode::kNotFound, "input [{}, {}) is no longer cached",
                      span->identity.range().begin(), span->identity.range().end());
   }

@@ -69,6 +69,7 @@ class Worker {
   std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id,
                                                               bool is_gateway_lost = false) const;
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
+  bool IsSpanProvided(const SpanPin& span) const;
   Status CheckLocalInputs(const WorkerJob& job) const;
   void AdvanceFileReads();
   void MaintainStandbys();

@@ -28,6 +28,7 @@ struct SessionSpans {
   // The generating task's inputs and outputs. It only ever grows.
   std::vector<Span> spans;
   double takeover_operation_count = 0;  // With a replay of half a block.
+  bool has_long_rebuild = false;  // Its nodes need over the default deadline to compute its prompt.
   // These are as in wire::StandbyUpdate.
   bool is_in_prefill = false;
   int64_t cache_bytes = 0;

@@ -17,6 +17,8 @@ namespace {
 constexpr double kProposalBonus = 0.9;
 // A session earns a spare for each this many tokens. Most answers end before the first.
 constexpr int kTokenCountPerSpare = 256;
+// The same if its rebuild is long. Each copy then costs a thirtieth of the prefill's operations.
+constexpr int kTokenCountPerEarlySpare = 32;
 // A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.
 constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
 // With less of its budget free, a node takes only small tasks of a prefill.
@@ -165,8 +167,10 @@ class StandbySelector {
     const StandbySet& standbys = *session.standbys;
     if (!standbys.HasFastSource(slow_link_nodes_)) return {};
     const auto standby_count = std::ssize(standbys.GetFeeds());
+    const int token_count_per_spare =
+        session.has_long_rebuild ? kTokenCountPerEarlySpare : kTokenCountPerSpare;
     const bool needs_copy = standbys.GetFeeds().back().IsReady() &&
-                            session.token_count >= kTokenCountPerSpare * standby_count;
+                            session.token_count >= token_count_per_spare * standby_count;
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
       return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||

@@ -16,6 +16,7 @@ struct OwnedSession {
   TakeoverCost takeover;
   bool is_saved = false;
   bool can_be_copied = true;
+  bool has_long_rebuild = false;
 };
 
 // Replaces the standbys of an owner's sessions that are lost or whose node is full, adds spares,

@@ -180,7 +180,8 @@ void Worker::MaintainStandbys() {
                         .token_count = job.CountTokens(),
                         .takeover = {session.cache_bytes, session.takeover_operation_count},
                         .is_saved = session.is_saved,
-                        .can_be_copied = job.GetStandbys().CanCopySession(session)});
+                        .can_be_copied = job.GetStandbys().CanCopySession(session),
+                        .has_long_rebuild = session.has_long_rebuild});
   }
   AssignStandbys(context_.view, sessions);
 }

@@ -84,6 +84,7 @@ Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
     SEQSPLIT_RETURN_IF_ERROR(OpenTask(placed));
   }
   UpdateSession();
+  session_.has_long_rebuild = HasSession() && HasLongRebuild();
   return {};
 }
 

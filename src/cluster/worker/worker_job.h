@@ -130,6 +130,7 @@ class WorkerJob {
   TaskExtent GetExtent(TokenRange range) const;
   int64_t EstimateOwnCacheBytes(const Task& task, int added_token_count) const;
   void UpdateSession();
+  bool HasLongRebuild() const;
   bool IsSessionWorthSaving() const;
   bool IsMemoryContended() const;
   void KeepSessionFiles();

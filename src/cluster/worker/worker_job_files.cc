@@ -15,6 +15,16 @@ constexpr int kRestorationPriority = 100;
 
 }  // namespace
 
+bool WorkerJob::HasLongRebuild() const {
+  double operation_count = 0;
+  for (const TokenRange& slice : plan_.slices)
+    operation_count += cost_model_->CountOperations(GetExtent(slice));
+  // The plan has a slice for each node that was worth using.
+  const double operations_per_second =
+      context_.GetSelf().operations_per_second * static_cast<double>(plan_.slices.size());
+  return operation_count > operations_per_second * ConvertToSeconds(context_.default_deadline);
+}
+
 // The probability of a fault is proportional to the answer's remaining time, and a fault costs the
 // time to recompute the context. So saving pays if their product is large for the bytes to write.
 // An answer is expected to continue for as long as it has run. See journal/spans-on-disk.md.

@@ -59,6 +59,10 @@ class Trial:
     def get_gap_s(self) -> float:
         return max(self.sessions["pause_s"], self.arrivals.get("pause_s", 0))
 
+    def count_interrupted_streams(self) -> int:
+        """Counts the streams that ended with an error. A real client would resume them later."""
+        return int(self.sessions["interrupted"] + self.arrivals.get("interrupted", 0))
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
@@ -137,15 +141,20 @@ def format_row(row: Row, trials: Sequence[Trial]) -> str:
         return int(sum(trial.arrivals.get(name, 0) for trial in trials for name in outcomes))
 
     gaps_s = [trial.get_gap_s() for trial in trials]
+    passed_count = sum(
+        trial.get_gap_s() <= row.max_gap_s and trial.count_interrupted_streams() == 0
+        for trial in trials
+    )
     cells = (
         row.name,
-        f"{sum(gap_s <= row.max_gap_s for gap_s in gaps_s)} of {len(trials)} in {row.max_gap_s} s",
+        f"{passed_count} of {len(trials)} in {row.max_gap_s} s",
         f"{statistics.median(gaps_s):.2f}",
         f"{max(gaps_s):.2f} ({max(trials, key=Trial.get_gap_s).name})",
         f"{statistics.mean(trial.sessions['tokens_per_s'] for trial in trials):.0f}",
         f"{min(trial.sessions.get('lowest_tokens_per_s', 0) for trial in trials):.1f}",
         f"{count_arrivals('on_time')} of {count_arrivals('on_time', 'late', 'busy', 'failed')}",
         str(count_arrivals("late")),
+        str(sum(trial.count_interrupted_streams() for trial in trials)),
     )
     return f"| {' | '.join(cells)} |"
 
@@ -158,8 +167,9 @@ def main() -> None:
         trials = [trial for seed_trials in results for trial in seed_trials]
     print(
         "| Fault | Trials on target | Median gap, s | Worst gap, s | Tokens/s of all sessions"
-        " | Of the slowest stream | Requests on time | Late |\n|---|---|---|---|---|---|---|---|"
+        " | Of the slowest stream | Requests on time | Late | Interrupted streams |"
     )
+    print("|---" * 9 + "|")
     for row in ROWS:
         if row_trials := [trial for trial in trials if trial.name.split("/")[1] == row.name]:
             print(format_row(row, row_trials))

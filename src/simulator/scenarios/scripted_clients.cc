@@ -143,6 +143,7 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     metrics["late"] += is_late;
     metrics["busy"] += client.error_code == ErrorCode::kBusy;
     metrics["failed"] += client.error_code && client.error_code != ErrorCode::kBusy;
+    metrics["interrupted"] += client.error_code && client.token_count > 0;
     if (client.header) response_ids.insert(client.header->response_id());
   }
   metrics["responses"] = static_cast<double>(response_ids.size());

@@ -17,8 +17,8 @@ namespace {
 constexpr double kProposalBonus = 0.9;
 // A session earns a spare for each this many tokens. Most answers end before the first.
 constexpr int kTokenCountPerSpare = 256;
-// The same if its rebuild is long. Each copy then costs a thirtieth of the prefill's operations.
-constexpr int kTokenCountPerEarlySpare = 32;
+// A session with a long rebuild gets its first spare at once, and the next after this many tokens.
+constexpr int kTokenCountPerEarlySpare = 64;
 // A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.
 constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
 // With less of its budget free, a node takes only small tasks of a prefill.
@@ -166,11 +166,13 @@ class StandbySelector {
   NodeId SelectSpare(const OwnedSession& session) {
     const StandbySet& standbys = *session.standbys;
     if (!standbys.HasFastSource(slow_link_nodes_)) return {};
-    const auto standby_count = std::ssize(standbys.GetFeeds());
-    const int token_count_per_spare =
-        session.has_long_rebuild ? kTokenCountPerEarlySpare : kTokenCountPerSpare;
-    const bool needs_copy = standbys.GetFeeds().back().IsReady() &&
-                            session.token_count >= token_count_per_spare * standby_count;
+    const int standby_count = static_cast<int>(standbys.GetFeeds().size());
+    const int min_token_count = session.has_long_rebuild
+                                    ? kTokenCountPerEarlySpare * (standby_count - 1)
+                                    : kTokenCountPerSpare * standby_count;
+    // The owner's uplink is idle until the first token, so two copies can share it.
+    const bool needs_copy = (standbys.GetFeeds().back().IsReady() || session.token_count == 0) &&
+                            session.token_count >= min_token_count;
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
       return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||

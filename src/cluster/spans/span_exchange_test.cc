@@ -68,6 +68,39 @@ TEST_F(SpanExchangeTest, CountsSubscribedChunksAsBacklogUntilTheyAreReceived) {
   EXPECT_EQ(exchange_.PredictTransferBacklog([](int64_t) { return true; }), Duration());
 }
 
+TEST_F(SpanExchangeTest, ReportsAPartialSpanAsAbsentUnlessItIsBeingCompleted) {
+  const SpanPin span = PinSpan("alice");
+  exchange_.AddChunk(span->name, 0, ShareBytes("first"));
+  wire::SpanSubscription subscription;
+  subscription.set_name(span->name);
+  subscription.set_is_background(true);
+  const auto count_absences = [&](bool is_computed) {
+    exchange_.ReportAbandonedSpan("n1", subscription, [=](const SpanPin&) { return is_computed; });
+    return TakeMessages(wire::SessionMessage::kSpanAbsence).size();
+  };
+  EXPECT_EQ(count_absences(false), 1);
+  EXPECT_EQ(count_absences(true), 0);
+  const auto fetch = exchange_.StartFetch({.span = span, .source = "n2"});
+  EXPECT_EQ(count_absences(false), 0);
+}
+
+TEST_F(SpanExchangeTest, ReportsADelayOnlyWhileAMoreUrgentTransferAdvances) {
+  wire::SpanSubscription urgent;
+  urgent.set_name(AddCompleteSpan("alice"));
+  urgent.set_first_layer(1);
+  wire::SpanSubscription queued;
+  queued.set_name(AddCompleteSpan("bob"));
+  queued.set_priority(1);
+  exchange_.HandleSubscription("n1", urgent);
+  exchange_.HandleSubscription("n2", queued);
+  exchange_.HandleSubscription("n2", queued);
+  EXPECT_EQ(TakeMessages(wire::SessionMessage::kSpanDelay).size(), 1);
+  core_.now += context_.timing.lease_duration;
+  exchange_.HandleSubscription("n1", urgent);
+  exchange_.HandleSubscription("n2", queued);
+  EXPECT_EQ(TakeMessages(wire::SessionMessage::kSpanDelay).size(), 0);
+}
+
 TEST_F(SpanExchangeTest, RejectsAChunkWithAWrongChecksum) {
   const SpanPin span = PinSpan("alice");
   wire::SpanChunk chunk;

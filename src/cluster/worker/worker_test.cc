@@ -106,6 +106,37 @@ TEST_F(WorkerTest, RefusesAnotherNumericsVersion) {
   EXPECT_EQ(Assign("n1", assignment), wire::JobReport::STATE_REFUSED);
 }
 
+TEST_F(WorkerTest, ResumeAdoptsADecodeBeforeItsNodeNoticesTheLossOfTheGateway) {
+  StartDecoding(5);
+  wire::JobAssignment assignment = AddKnownTokens(MakeAssignment(7), 3);
+  assignment.set_adopts_job(true);
+  EXPECT_EQ(Assign("n2", assignment), wire::JobReport::STATE_GRANTED);
+  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+}
+
+TEST_F(WorkerTest, KeepsASummaryPinnedWithoutItsJobUntilTheRelease) {
+  wire::JobAssignment assignment = MakeAssignment(1);
+  assignment.clear_tasks();
+  *assignment.add_tasks()->mutable_range() = EncodeRange({0, 64});
+  Assign("n1", assignment);
+  const TaskId task_id = std::get<StartTask>(core_.outbox.executor_commands.at(0)).task_id;
+  const ContextSpan summary{ContextKind::kSummary, {0, 64}};
+  for (int layer = 0; layer < context_.GetModel().layer_count; ++layer)
+    worker_.HandleExecutorEvent(ChunkProduced{task_id, summary, layer, ShareBytes("x")});
+  const SpanPin span = worker_.GetCache().FindSpan(
+      ComputeSpanName(IdentifyHeaderSpan(assignment.header(), summary)));
+  wire::SessionMessage message;
+  message.mutable_lease_renewal()->set_job_id(1);
+  message.mutable_lease_renewal()->set_keeps_only_outputs(true);
+  worker_.HandleMessage("n1", message, nullptr);
+  EXPECT_TRUE(worker_.IsIdle());
+  EXPECT_EQ(worker_.GetLoad().memory_reserved_bytes, 0);
+  const int64_t pin_count = span.use_count();
+  message.mutable_job_release()->set_job_id(1);
+  worker_.HandleMessage("n1", message, nullptr);
+  EXPECT_EQ(span.use_count(), pin_count - 1);
+}
+
 TEST_F(WorkerTest, StopsAJobWhoseLeaseIsNotRenewed) {
   Assign("n1", MakeAssignment(1));
   core_.now += std::chrono::seconds(4);

@@ -8,8 +8,8 @@
 #include "simulator/fake_model.h"
 #include "simulator/recovery_checker.h"
 #include "simulator/scenarios/scripted_clients.h"
-#include "simulator/simulated_survey.h"
 #include "simulator/scenarios/trial_processes.h"
+#include "simulator/simulated_survey.h"
 
 namespace seqsplit::simulator {
 namespace {

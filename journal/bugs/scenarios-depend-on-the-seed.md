@@ -23,5 +23,5 @@ Compute jitter is a hash of the node, the task's position and the layer. Arrival
 | `shared_prefill`: 19.3 s for a limit of 18 | A waiting question was planned after the projected end but before the owner reported its rows, and computed them again | It waits one progress interval longer |
 | `shared_prefill`: one of ten had no token after 20 s, with 4 of 20 seeds | Nine questions copied rows from one holder, and each plan assumed an idle link | The scheduler keeps a backlog for each holder's link. 0 of 20 seeds fail |
 
-**Open.** `laptop` still misses its 5 s with 8 of 20 seeds; the scheduler does not learn that an owner has no movable session. In `falling_link`, another transfer
+**Open.** In `falling_link`, another transfer
 sent 120 chunks over the slow link while the prefill sent 4.

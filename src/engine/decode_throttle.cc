@@ -15,6 +15,8 @@ constexpr double kBurstThreadSeconds = 0.007;
 // The share rises to kMaxSlowDecodeShare as the slack of a step falls from this time to 0.
 constexpr double kUrgentSlackSeconds = 0.03;
 constexpr double kInitialSlackSeconds = 0.06;
+// The credit of up to one burst is still unspent when a step ends.
+constexpr double kStepDeadlineSeconds = kMaxStepIntervalSeconds - kBurstThreadSeconds;
 
 DecodeThrottle::Duration RoundUpToDuration(double seconds) {
   return std::chrono::ceil<DecodeThrottle::Duration>(Seconds(seconds));
@@ -26,11 +28,8 @@ DecodeThrottle::Duration RoundUpToDuration(double seconds) {
 // and on other programs.
 double DecodeThrottle::ComputeShare(TimePoint now, double step_progress, double max_share) const {
   const double due_seconds = std::max(0.0, Seconds(step_due_time_ - last_token_time_).count());
-  // The credit of up to one burst is still unspent when a step ends.
-  const double deadline_seconds =
-      GetMaxStepIntervalSeconds(has_urgent_prefill_) - kBurstThreadSeconds;
   const double slack_seconds =
-      std::lerp(due_seconds + kInitialSlackSeconds, deadline_seconds, step_progress) -
+      std::lerp(due_seconds + kInitialSlackSeconds, kStepDeadlineSeconds, step_progress) -
       Seconds(now - last_token_time_).count();
   return std::clamp(kMaxSlowDecodeShare * (1 - slack_seconds / kUrgentSlackSeconds), max_share,
                     kMaxSlowDecodeShare);

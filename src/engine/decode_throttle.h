@@ -19,8 +19,6 @@ class DecodeThrottle {
 
   explicit DecodeThrottle(int thread_count) : thread_count_(thread_count) {}
 
-  void SetUrgentPrefill(bool has_urgent_prefill) { has_urgent_prefill_ = has_urgent_prefill; }
-
   // Returns the threads of decode until the next call. `step_progress` is the completed fraction of
   // the next step, and `max_share` is that of GetMaxDecodeShare.
   // An interleaved step also runs in the prefill's threads, so its first thread counts as
@@ -40,7 +38,6 @@ class DecodeThrottle {
   double ComputeShare(TimePoint now, double step_progress, double max_share) const;
 
   const int thread_count_;
-  bool has_urgent_prefill_ = false;
   bool has_grant_ = false;
   TimePoint grant_time_;
   double granted_thread_cost_ = 0;

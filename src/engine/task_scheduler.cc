@@ -185,7 +185,6 @@ TaskScheduler::DecodeGrant TaskScheduler::GrantDecodeThreads() {
   const int thread_count = runtime_.pool.GetThreadCount();
   const double progress = decode_batch_.GetStepProgress();
   const double max_share = GetMaxDecodeShare(has_urgent_prefill_);
-  throttle_.SetUrgentPrefill(has_urgent_prefill_);
   DecodeGrant grant = {{.retry_time = decode_batch_.GetWakeTime()}};
   if (now < grant.retry_time) {
     throttle_.EndGrant();

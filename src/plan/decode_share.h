@@ -10,8 +10,6 @@ inline constexpr double kTargetStepSeconds = 0.09;
 
 // It also gets what one step in this time takes, up to kMaxSlowDecodeShare.
 inline constexpr double kMaxStepIntervalSeconds = 0.4;
-// The same beside an urgent prefill, which ends within seconds. A stream may pause for 1 s.
-inline constexpr double kMaxUrgentStepIntervalSeconds = 0.6;
 inline constexpr double kMaxSlowDecodeShare = 0.8;
 
 // A prefill task of fewer rows ends soon, so it always counts as urgent.
@@ -25,10 +23,6 @@ inline constexpr int kMaxInterleavedSessionCount = 3;
 
 constexpr double GetMaxDecodeShare(bool has_urgent_prefill) {
   return has_urgent_prefill ? 1.0 / 8 : 1.0 / 3;
-}
-
-constexpr double GetMaxStepIntervalSeconds(bool has_urgent_prefill) {
-  return has_urgent_prefill ? kMaxUrgentStepIntervalSeconds : kMaxStepIntervalSeconds;
 }
 
 }  // namespace seqsplit

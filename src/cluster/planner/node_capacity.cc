@@ -176,9 +176,8 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
 
 double ComputeDecodeShare(double step_seconds, bool is_urgent) {
   const double cost_seconds = ComputeStepCostSeconds(step_seconds, is_urgent);
-  return std::max(
-      std::min(GetMaxDecodeShare(is_urgent), cost_seconds / kTargetStepSeconds),
-      std::min(kMaxSlowDecodeShare, cost_seconds / GetMaxStepIntervalSeconds(is_urgent)));
+  return std::max(std::min(GetMaxDecodeShare(is_urgent), cost_seconds / kTargetStepSeconds),
+                  std::min(kMaxSlowDecodeShare, cost_seconds / kMaxStepIntervalSeconds));
 }
 
 double ComputeStepIntervalSeconds(double step_seconds, bool is_urgent) {

@@ -60,6 +60,7 @@ struct CoreSettings {
   std::function<bool(const RegistryReader&)> is_model_replaced;
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;  // Only the simulator uses another value.
+  bool keeps_spares = true;                       // Likewise.
 };
 
 // One node's state machines: membership, replication, scheduler, gateway and worker. It has no I/O,

@@ -30,6 +30,7 @@ struct SessionContext {
   Duration retention_period{0};  // Unless it is 0, no unused span is kept for longer.
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
+  bool keeps_spares = true;          // Only a simulation of the loss of every copy clears it.
   int64_t last_admission_order = 0;  // A Lamport clock, which request leases carry.
   // True if this node's catalog has the deletion of the record or the purge of the principal.
   std::function<bool(const std::string& response_id, const std::string& principal)> is_deleted =

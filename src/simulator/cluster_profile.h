@@ -20,6 +20,7 @@ struct ClusterProfile {
   Balancing balancing = Balancing::kAuto;
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
+  bool keeps_spares = true;
 };
 
 // Draws two to six machines, and one more, for the small model.

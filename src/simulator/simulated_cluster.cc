@@ -49,6 +49,7 @@ CoreSettings SimulatedCluster::BuildSettings(int index, const SimulatedNode& nod
   settings.balancing = profile_.balancing;
   settings.timing = profile_.timing;
   settings.min_saving_benefit = profile_.min_saving_benefit;
+  settings.keeps_spares = profile_.keeps_spares;
   MembershipSettings& membership = settings.membership;
   membership.node_id = GetNodeId(index);
   membership.machine_id = node.hardware.machine_id;

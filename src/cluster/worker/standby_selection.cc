@@ -237,14 +237,16 @@ void DivideTakeovers(const ClusterView& view, const std::set<NodeId>& slow_link_
 
 }  // namespace
 
-void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions) {
+void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions,
+                    bool keeps_spares) {
   if (sessions.empty()) return;
   const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
   for (const OwnedSession& session : sessions) {
     session.standbys->RemoveUnusableStandbys(slow_link_nodes);
   }
   StandbySelector selector(view, slow_link_nodes, sessions);
-  for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
+  const int max_standby_count = keeps_spares ? StandbySet::kMaxStandbyCount : 1;
+  for (int standby_count = 0; standby_count < max_standby_count; ++standby_count) {
     for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);
   }
   for (const OwnedSession& session : sessions) selector.MoveCopyIfNeeded(session);

@@ -21,6 +21,7 @@ struct OwnedSession {
 
 // Replaces the standbys of an owner's sessions that are lost or whose node is full, adds spares,
 // and divides the takeovers among the ready standbys. See journal/spare-standbys.md.
-void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions);
+void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions,
+                    bool keeps_spares = true);
 
 }  // namespace seqsplit

@@ -183,7 +183,7 @@ void Worker::MaintainStandbys() {
                         .can_be_copied = job.GetStandbys().CanCopySession(session),
                         .has_long_rebuild = session.has_long_rebuild});
   }
-  AssignStandbys(context_.view, sessions);
+  AssignStandbys(context_.view, sessions, context_.keeps_spares);
 }
 
 std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(

@@ -54,6 +54,7 @@ ClusterProfile BuildProfile(const Command& command) {
       node.hardware.topology.source =
           zones == "ignored" ? ZoneSource::kMeasured : ZoneSource::kConfigured;
   }
+  profile.keeps_spares = command.GetInteger("keeps_spares", 1) != 0;
   if (command.GetInteger("is_compressed", 0) != 0) profile.model_hash = kCompressedLargeModelHash;
   if (command.GetInteger("has_coarse_summary", 0) != 0) profile.model_hash = kCoarseLargeModelHash;
   if (const int64_t megabyte_count = command.GetInteger("memory_mb", 0); megabyte_count > 0) {

@@ -9,6 +9,7 @@
 //                  [shares_channel=0]         With 1, the Wi-Fi machines are on one channel.
 //                  [zones=configured|ignored] By default, a survey measures them.
 //   cluster firm [machines=5] [lent=64] [uplink_mbit=1000] ...  See BuildFirmProfile.
+//                  [keeps_spares=1]          With 0, a session has only one standby.
 //   request NAME [gateway=n0] [tokens=1600] [answer=100] [deadline_s=4] [key=] [principal=NAME]
 //                [question=0]                 One principal always sends the same document.
 //                [group=]                     Its principals share cached contexts.

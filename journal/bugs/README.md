@@ -380,3 +380,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Two faults that the scenarios' seed had hidden](scenarios-depend-on-the-seed.md)
 - [The PDF reader's threads raced at their start](pdf-reader-threads-raced.md)
 - [Copies that no peer can date hid a loss and undid revocations](copies-that-no-peer-can-date.md)
+- [On saturated CPUs, healthy nodes declared each other unreachable](event-loop-waited-for-other-threads.md)
+- [A standby waited forever for a span that its source had only in part](partial-span-at-the-source.md)

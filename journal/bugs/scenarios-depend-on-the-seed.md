@@ -23,5 +23,8 @@ Compute jitter is a hash of the node, the task's position and the layer. Arrival
 | `shared_prefill`: 19.3 s for a limit of 18 | A waiting question was planned after the projected end but before the owner reported its rows, and computed them again | It waits one progress interval longer |
 | `shared_prefill`: one of ten had no token after 20 s, with 4 of 20 seeds | Nine questions copied rows from one holder, and each plan assumed an idle link | The scheduler keeps a backlog for each holder's link. 0 of 20 seeds fail |
 
+`laptop` then failed with 11 of 20 seeds. The scheduler advised an owner whose sessions had all just moved, and reserved the laptop for 2.8 s each time.
+An owner that can move nothing now says so, and the scheduler advises the next one at once. 0 of 20 seeds fail.
+
 **Open.** In `falling_link`, another transfer
 sent 120 chunks over the slow link while the prefill sent 4.

@@ -31,7 +31,7 @@ class ExecutorHarness {
     const bool generates = range.end == header->prompt_tokens_size() + std::ssize(known_tokens);
     Submit(StartTask{task_id, header, range,
                      ListProducibleContext(DecodePlan(header->plan()), range), generates,
-                     std::move(known_tokens), priority});
+                     /*emits_rows_in_prefill=*/false, std::move(known_tokens), priority});
   }
 
   void Import(TaskId task_id, const std::vector<ChunkProduced>& imported_chunks) {

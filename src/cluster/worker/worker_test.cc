@@ -111,7 +111,9 @@ TEST_F(WorkerTest, ResumeAdoptsADecodeBeforeItsNodeNoticesTheLossOfTheGateway) {
   wire::JobAssignment assignment = AddKnownTokens(MakeAssignment(7), 3);
   assignment.set_adopts_job(true);
   EXPECT_EQ(Assign("n2", assignment), wire::JobReport::STATE_GRANTED);
-  EXPECT_TRUE(core_.outbox.executor_commands.empty());
+  EXPECT_EQ(worker_.GetLoad().generating_session_count, 1);
+  for (const ExecutorCommand& command : core_.outbox.executor_commands)
+    EXPECT_FALSE(std::holds_alternative<StartTask>(command));
 }
 
 TEST_F(WorkerTest, KeepsASummaryPinnedWithoutItsJobUntilTheRelease) {

@@ -293,6 +293,11 @@ TEST_F(WorkerTest, ForwardsMoveAdviceToTheGateway) {
   message.mutable_move_advice_for_owner()->set_target("n3");
   message.mutable_move_advice_for_owner()->set_session_count(3);
   worker_.HandleMessage("n2", message, nullptr);
+  // So short an answer moves only to a much faster node.
+  EXPECT_EQ(TakeMessage(wire::SessionMessage::kMoveRefusal).move_refusal().target(), "n3");
+  view_.nodes["n0"].generating_session_count = 1;
+  view_.nodes["n0"].decode_time_factor = 2;
+  worker_.HandleMessage("n2", message, nullptr);
   const auto advice = TakeMessages(wire::SessionMessage::kMoveAdviceForGateway);
   ASSERT_EQ(advice.size(), 1);
   EXPECT_EQ(advice[0].destination, "n1");

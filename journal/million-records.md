@@ -48,6 +48,18 @@ The first two rows are from the first 40 and 30 s of a refill, and the later run
 A repair took about 21 messages, and three event loops validated each token by reflection. Copying ranges of the database file would be faster, but each store has its own keys and its own subset of records.
 A batch keeps the steps of a single repair and replaces only the lookup, by the stored locations. The release of copies never relied on a lookup being recent, so its argument still holds.
 
+A restore now gives each copy the founder as its location, so it is replicated in batches: 200,000 records reached two joined nodes in 48 s, in tmpfs. The earlier figure, on three cores, was 334 s.
+
+## Backups
+
+A backup does not use batches: it has to merge the summaries of all stores, and its pages and archive hold parsed tokens. Validating tokens without reflection cut a backup of the five nodes from 58 s to 48 and 54 s.
+The answering node still uses 0.9 of a core.
+
+## Checks
+
+The simulator had no violation in 300 seeds with the packed index, 200 with the backlog, 600 with batches and 400 with ordered scans. Its runs have too few records for a backlog, so 300 more seeds ran on a build
+that puts every repair there and defers for 5 s. Keyed records were not measured at this scale; an emptied store still gets their votes 16 at a time.
+
 ## What went wrong
 
 - Two holders that repaired one record at once caused 20 to 35 lookups in 1,500 records. I blamed a stale schedule, which was only part of it: the event of the losing write erased the winner's locations from memory.

@@ -99,7 +99,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
   };
   // A survey over loopback would measure the processors.
   if (settings.zones.empty() &&
-      !(!settings.IsWorker() && IsLoopbackHost(settings.peer_address.host)) &&
+      (settings.IsWorker() || !IsLoopbackHost(settings.peer_address.host)) &&
       std::ranges::none_of(settings.seed_addresses, is_local))
     topology.source = ZoneSource::kUnknown;
   membership.zones = EncodeZones(topology);

@@ -121,7 +121,7 @@ class RunningNode final : public Node {
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     surveyor_ = std::make_unique<ZoneSurveyor>(
-        event_loop_.get_executor(), *network_, driver_->GetView(), *prober_,
+        event_loop_.get_executor(), *network_, driver_->GetCore().GetComputeView(), *prober_,
         [this](ZonesAssigned zones) { driver_->ApplyInput(MembershipInput(std::move(zones))); });
     model_tasks_ = std::make_unique<ModelTaskExchange>(event_loop_, *network_, driver_->GetView(),
                                                        GetModel().config.shape, *selection_,

@@ -19,7 +19,7 @@
 #include "node/host/host_monitor.h"
 #include "node/host/power_supply.h"
 #include "node/input_queue.h"
-#include "node/peers/link_prober.h"
+#include "node/peers/zone_surveyor.h"
 
 namespace seqsplit {
 namespace {
@@ -48,9 +48,12 @@ class WorkerNode {
         });
     network_->SubscribeToEvents(std::bind_front(&WorkerNode::HandlePeerEvent, this));
     StartLowPriorityThreads(*assets.model, memory_budget);
-    const LinkProber prober(
-        event_loop_.get_executor(), *network_, probe_view_,
-        [this](auto measurement) { ApplyInput(MembershipInput(std::move(measurement))); });
+    LinkProber prober(event_loop_.get_executor(), *network_, probe_view_, [this](auto measurement) {
+      ApplyInput(MembershipInput(std::move(measurement)));
+    });
+    ZoneSurveyor surveyor(
+        event_loop_.get_executor(), *network_, probe_view_, prober,
+        [this](ZonesAssigned zones) { ApplyInput(MembershipInput(std::move(zones))); });
     asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
     if (!IsSignalIgnored(SIGHUP)) signals.add(SIGHUP);
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
@@ -135,6 +138,7 @@ class WorkerNode {
     }
     for (auto& [node, state] : probe_view_.nodes)
       state.is_reachable &= node == view.self || node == parent;
+    probe_view_.nodes.at(view.self).parent = parent;
     SaveMembers();
   }
 

@@ -75,8 +75,10 @@ ClusterProfile BuildFirmProfile(int storage_count, int lent_count, double uplink
   ClusterProfile profile = BuildOfficeProfile(1);
   const std::vector<ClusterProfile::Node> templates = std::exchange(profile.nodes, {});
   for (int index = 0; index <= storage_count + lent_count; ++index) {
-    const bool is_wireless = index >= storage_count + lent_count / 2;
-    NodeView& hardware = profile.nodes.emplace_back(templates[is_wireless ? 1 : 0]).hardware;
+    const bool is_wireless = index > storage_count + lent_count / 2;
+    NodeView& hardware = (index <= storage_count ? profile.nodes : profile.workers)
+                             .emplace_back(templates[is_wireless ? 1 : 0])
+                             .hardware;
     hardware.machine_id = fmt::format("m{}", index);
     hardware.stores_records = index < storage_count;
     hardware.topology.source = ZoneSource::kUnknown;

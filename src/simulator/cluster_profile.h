@@ -32,8 +32,8 @@ ClusterProfile BuildOfficeProfile(int machine_count);
 // Puts the office's Wi-Fi machines on one channel of 300 Mbit/s, and makes all zones unknown.
 void ShareOfficeChannel(ClusterProfile& profile);
 
-// Returns wired storage machines and lent machines, half of which are on Wi-Fi, and one more. They
-// alternate between two floors, each with one channel of 300 Mbit/s.
+// Returns wired storage machines, one machine that is off, and workers, of which the second half is
+// on Wi-Fi. They alternate between two floors, each with one channel of 300 Mbit/s.
 ClusterProfile BuildFirmProfile(int storage_count, int lent_count, double uplink_bits_per_second);
 
 }  // namespace seqsplit::simulator

@@ -13,7 +13,7 @@
 namespace seqsplit::simulator {
 
 inline NodeId GetNodeId(int index) { return fmt::format("n{}", index); }
-inline int GetNodeIndex(const NodeId& id) { return std::stoi(id.substr(id.rfind('n') + 1)); }
+inline int GetNodeIndex(const NodeId& id) { return std::stoi(id.substr(1)); }
 
 // Connections with the transport's guarantees: each lane is first in, first out among messages of
 // equal SendOrder, and loses messages only together with a ConnectionReset at both ends. A blocked
@@ -37,7 +37,7 @@ class Network {
 
   NodeId GetHostId(int host) const { return GetNodeId(host) + (host < node_count_ ? "" : "@w"); }
   bool IsBlocked(int sender, const NodeId& receiver) const {
-    return directions_[sender][std::stoi(receiver.substr(1))].block_count > 0;
+    return directions_[sender][GetNodeIndex(receiver)].block_count > 0;
   }
 
   // `observer` gets each session message when its sender queues it, even if it is then lost.

@@ -17,6 +17,7 @@ RecoveryChecker::RecoveryChecker(Environment& environment, SimulatedCluster& clu
 }
 
 void RecoveryChecker::CheckMessage(int sender, int receiver, const wire::SessionMessage& message) {
+  if (std::max(sender, receiver) >= cluster_.CountNodes()) return;  // A worker is no gateway.
   if (message.has_plan_request() && !message.plan_request().is_admitted()) {
     new_request_ids_.insert(message.plan_request().request_id());
   } else if (const wire::PlanReply& reply = message.plan_reply(); reply.has_proposal()) {

@@ -38,6 +38,7 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
   for (const auto& [hardware, link] : profile_.workers) {
     const int index = CountNodes() + static_cast<int>(workers_.size());
     network_.SetLink(index, link);
+    network_.SetTopology(index, hardware.topology);
     CoreSettings settings = BuildSettings(index, {.hardware = hardware, .ordinary_link = link}, 0);
     workers_.emplace_back(environment_, network_, index, hardware, std::move(settings)).Start();
   }

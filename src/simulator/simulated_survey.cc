@@ -13,7 +13,7 @@ void SimulatedSurvey::SurveyNextNode() {
   Duration duration = kMeasurementTime;
   std::map<NodeId, NodeTopology> changes;
   for (const int index : cluster_.ListRunningNodes()) {
-    const ClusterView& view = cluster_.GetNode(index).GetView();
+    const ClusterView& view = cluster_.GetNode(index).core->GetComputeView();
     if (view.scheduler != view.self) continue;
     const std::optional<NodeId> node = schedule_.SelectNode(view, Instant(environment_.GetTime()));
     if (!node) break;

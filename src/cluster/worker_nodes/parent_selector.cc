@@ -13,7 +13,7 @@ constexpr Duration kFailureLifetime = std::chrono::minutes(10);
 
 }  // namespace
 
-NodeId ParentSelector::SelectParent(const Members& members) const {
+NodeId ParentSelector::SelectParent(const Members& members, const std::string& site) const {
   const auto get_rank = [&](const auto& entry) {
     const auto& [node, status] = entry;
     const auto failure = failure_times_.find(node);
@@ -22,7 +22,7 @@ NodeId ParentSelector::SelectParent(const Members& members) const {
     const std::string key = worker_ + node;
     return std::tuple(has_failed ? failure->second : Instant::min(), !status.is_reachable(),
                       status.report().is_draining(), !status.report().is_well_connected(),
-                      XXH3_64bits(key.data(), key.size()));
+                      status.report().zones().site() != site, XXH3_64bits(key.data(), key.size()));
   };
   return members.empty() ? NodeId() : std::ranges::min_element(members, {}, get_rank)->first;
 }

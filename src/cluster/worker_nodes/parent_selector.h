@@ -20,8 +20,9 @@ class ParentSelector {
   void RecordFailure(const NodeId& node) { failure_times_[node] = now_; }
   void RecordSuccess(const NodeId& node) { failure_times_.erase(node); }
 
-  // Returns an empty ID if there is no member.
-  NodeId SelectParent(const Members& members) const;
+  // Returns an empty ID if there is no member. It prefers the worker's `site`, because through
+  // another, each span would cross the uplink twice.
+  NodeId SelectParent(const Members& members, const std::string& site) const;
 
  private:
   const Instant& now_;

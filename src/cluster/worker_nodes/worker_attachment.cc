@@ -89,6 +89,7 @@ std::optional<wire::NodeStatus> WorkerAttachment::TakeStatus(bool is_excluded, b
       context_.GetTime() - publication_time_ < kWorkerRefreshInterval &&
       status.is_reachable() == is_reachable && status.is_suspected() == is_suspected &&
       status.report().is_draining() == is_draining &&
+      status.report().zones().source() == heartbeat_.report().zones().source() &&
       GetLoadFields(status.report()) == GetLoadFields(heartbeat_.report())) {
     return std::nullopt;
   }

@@ -38,7 +38,7 @@ WorkerNodeCore::WorkerNodeCore(CoreSettings settings, Instant now)
                .last_id = settings.random_seed >> 1,
                .balancing = Balancing::kOff,
                .timing = settings.timing} {
-  ChangeParent(selector_.SelectParent(members_));
+  ChangeParent(selector_.SelectParent(members_, session_.GetSelf().topology.site.name));
 }
 
 Outbox WorkerNodeCore::HandleInput(CoreInput input, Instant now) {
@@ -47,7 +47,7 @@ Outbox WorkerNodeCore::HandleInput(CoreInput input, Instant now) {
   if (!parent_.empty() && now > timeout_time_) {
     const bool was_suspended = now - next_heartbeat_time_ > kAttachmentTimeout / 2;
     if (!was_suspended) selector_.RecordFailure(parent_);
-    ChangeParent(selector_.SelectParent(members_));
+    ChangeParent(selector_.SelectParent(members_, session_.GetSelf().topology.site.name));
   }
   std::visit(
       Overloaded{[&](Tick) { HandleTick(); },
@@ -98,6 +98,8 @@ void WorkerNodeCore::HandleMembershipInput(MembershipInput input) {
       refused != nullptr && refused->peer == parent_) {
     timeout_time_ = std::min(timeout_time_, core_.now + kWorkerHeartbeatInterval);
   }
+  // The choice of a parent needs the members' current zones.
+  if (std::holds_alternative<ZonesAssigned>(input)) needs_members_ = true;
   membership_.HandleInput(std::move(input));
   UpdateOwnView();
 }
@@ -149,7 +151,7 @@ void WorkerNodeCore::HandleHeartbeat(const wire::ParentHeartbeat& heartbeat) {
   }
   if (follows_loss) ResetTransfers(parent_);
   selector_.RecordSuccess(parent_);
-  if (NodeId selected = selector_.SelectParent(members_);
+  if (NodeId selected = selector_.SelectParent(members_, session_.GetSelf().topology.site.name);
       selected != parent_ && view_.IsReachable(selected) && IsIdle()) {
     return ChangeParent(std::move(selected));
   }
@@ -159,6 +161,7 @@ void WorkerNodeCore::HandleHeartbeat(const wire::ParentHeartbeat& heartbeat) {
 }
 
 void WorkerNodeCore::AdoptMembers() {
+  needs_members_ = false;
   members_.clear();
   for (const wire::NodeStatus& status : heartbeat_.members()) {
     members_[status.node_id()] = status;
@@ -233,7 +236,7 @@ void WorkerNodeCore::SendHeartbeat() {
   heartbeat.set_machine_id(session_.GetSelf().machine_id);
   heartbeat.set_sent_us(core_.now.time_since_epoch().count());
   heartbeat.set_round_trip_us(round_trip_time_.count());
-  heartbeat.set_member_list_hash(heartbeat_.member_list_hash());
+  heartbeat.set_member_list_hash(needs_members_ ? 0 : heartbeat_.member_list_hash());
   heartbeat.set_erasure_count(heartbeat_.erasure_count());
 }
 

@@ -50,6 +50,7 @@ class WorkerNodeCore {
 
   CoreContext core_;
   Planner planner_;
+  bool needs_members_ = false;
   ParentSelector::Members members_;
   Membership membership_;  // Has only this node, for its report.
   ClusterView view_;

@@ -17,6 +17,7 @@ bool IsAllowedWithWorker(const wire::PeerMessage& message, bool is_from_worker) 
     case Message::kProbeRequest:
     case Message::kProbeData:
     case Message::kAcknowledgedProbeId:
+    case Message::kLinkSurvey:  // ZoneSurveyor accepts only rates from a worker.
     case Message::BODY_NOT_SET:
       return true;
     case Message::kModelOfferRequest:

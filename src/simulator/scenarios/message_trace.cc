@@ -10,6 +10,9 @@ namespace seqsplit::simulator {
 
 void MessageTrace::AddMessage(const NodeId& sender, const NodeId& receiver,
                               const wire::SessionMessage& message) {
+  // A parent starts the audit of a worker's job without a message.
+  const uint64_t job_id = message.job_report().job_id() | message.token_delivery().job_id();
+  if (job_id != 0 && sender == receiver && !jobs_.contains(job_id)) return;
   if (message.has_plan_request()) {
     AddPlanRequest(message.plan_request());
   } else if (message.has_plan_reply()) {

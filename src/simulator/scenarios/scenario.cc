@@ -83,6 +83,8 @@ class ScenarioRunner {
       StartClient(command, FindNode(command.GetText("gateway", "n0")));
     } else if (verb == "traffic") {
       ScheduleTraffic(command);
+    } else if (verb == "sleep") {
+      ScheduleSleep(command);
     } else if (verb == "close") {
       clients_.CloseClient(command.name);
     } else if (verb == "resume") {
@@ -200,8 +202,6 @@ class ScenarioRunner {
     } else if (command.verb == "steal") {
       cluster_.GetNode(index).executor->SetStealTime(command.GetInteger("percent", 0),
                                                      command.GetNumber("share", 1));
-    } else if (command.verb == "sleep") {
-      ScheduleSleep(command, index);
     } else if (command.verb == "link") {
       const double rate = command.GetNumber("mbit", 900) * 1e6;
       cluster_.GetNetwork().SetLink(index,
@@ -221,31 +221,30 @@ class ScenarioRunner {
     });
   }
 
-  void ScheduleSleep(const Command& command, int first_index) {
-    for (int count = 0; count < command.GetInteger("count", 1); ++count) {
-      environment_.Schedule(
-          ConvertToDuration(count * command.GetNumber("interval_s", 5)), [=, this] {
-            std::vector<int> indexes = cluster_.ListRunningNodes();
-            std::erase_if(indexes, [&](int index) {
-              return index < first_index || !cluster_.GetNode(index).IsActive();
-            });
-            if (indexes.empty()) return;
-            const int index = environment_.DrawElement(indexes);
-            cluster_.Pause(index);
-            environment_.Schedule(ConvertToDuration(command.GetNumber("duration_s", 30)),
-                                  [=, this] { cluster_.Resume(index); });
-          });
-    }
+  void ScheduleSleep(const Command& command) {
+    const auto suspend_worker = [this, duration =
+                                           ConvertToDuration(command.GetNumber("duration_s", 30))] {
+      std::vector<SimulatedWorker*> workers;
+      for (SimulatedWorker& worker : cluster_.GetWorkers()) {
+        if (worker.IsActive()) workers.push_back(&worker);
+      }
+      if (workers.empty()) return;
+      SimulatedWorker* worker = environment_.DrawElement(workers);
+      worker->Suspend();
+      environment_.Schedule(duration, [worker] { worker->Resume(); });
+    };
+    for (int index = 0; index < command.GetInteger("count", 1); ++index)
+      environment_.Schedule(ConvertToDuration(index * command.GetNumber("interval_s", 5)),
+                            suspend_worker);
   }
 
   std::vector<std::string> FormatZones() const {
     std::map<std::string, std::string> members;
-    for (const int index : cluster_.ListRunningNodes()) {
-      const ClusterView& view = cluster_.GetNode(index).GetView();
-      const NodeTopology& topology = view.nodes.at(view.self).topology;
-      if (topology.source == ZoneSource::kUnknown) members["unknown"] += " " + view.self;
-      for (const Zone& zone : {topology.channel, topology.site})
-        members[zone.name] += " " + view.self;
+    for (const auto& [id, node] :
+         cluster_.GetNode(cluster_.ListRunningNodes().at(0)).core->GetComputeView().nodes) {
+      if (node.topology.source == ZoneSource::kUnknown) members["unknown"] += " " + id;
+      for (const Zone& zone : {node.topology.channel, node.topology.site})
+        members[zone.name] += " " + id;
     }
     std::vector<std::string> lines;
     for (const auto& [name, nodes] : members) {

@@ -28,7 +28,7 @@
 //   cpu NODE share=, link NODE mbit=          The node measures the change a second later,
 //                                             unless is_measured=0.
 //   steal NODE percent= share=                See FakeExecutor::SetStealTime. No meter shows it.
-//   sleep NODE [count=1] [interval_s=5] [duration_s=30]  Pauses random nodes from NODE on.
+//   sleep workers [count=1] [interval_s=5] [duration_s=30]  Suspends random workers.
 //   zones                                     Prints the nodes of each zone.
 //   corrupt NODE                              Its tokens get wrong logits hashes.
 //   expect PREFIX min_METRIC= max_METRIC=     Prints the metrics that are out of bounds.

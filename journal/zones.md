@@ -16,6 +16,9 @@ stations that client isolation separates.
 
 Real traffic near the estimate replaces a check. A node without budget still follows a collapse below 25 Mbit/s, and its end, from checks alone.
 
+In the testbed, 32 idle workers behind NAT and client isolation used 2.4 to 3.1 of a channel's 300 Mbit/s, in eight intervals of 20 s, heartbeats included.
+They had started at once, and their survey first took 78% of it for 90 s. Their own first measurements competed, and gave a median of 61 Mbit/s; the survey raised it to 282.
+
 ## Inference
 
 | Option | Assessment |
@@ -34,13 +37,16 @@ In the testbed, six real nodes on three busy processors found the channel of `of
 A first threshold, 85% of the sum of both rates, put a simulated Wi-Fi node on the wrong floor: 300 and 900 Mbit/s on a 1,000 Mbit/s uplink reach 83%.
 The loss is now compared with the slower flow's rate.
 
+One sample for each flow was too few. On a channel of 40 Mbit/s and a starved host, 6 of 10 surveys were wrong: the new nodes' own link measurements lowered a flow's
+lone rate, so the joint rate looked like the sum. The survey now waits 5 s for a new node, defers all routine measurements, and repeats a lone flow until two values agree.
+
 **Limits.** Only one uplink is inferred. With one wired machine, the survey cannot tell whose link is half-duplex, and counts all machines as one channel.
 
 ## Planning
 
 Each transfer is charged to every shared capacity on its path, including the link of a worker's parent. Plans use 80% of a capacity. The closed-form
 estimate charges them too, or only wide plans would reach the simulation. The search is a heuristic, so it runs separately for the wired storage nodes,
-for each site and for all nodes, with and without channels. The scheduler keeps each admitted request's link time until its prefill ends.
+for each site and for all nodes. The scheduler keeps each admitted request's link time until its prefill ends.
 
 Simulated first-token seconds of the idle office with both Wi-Fi machines on one channel, as the slower of two requests:
 

@@ -18,13 +18,22 @@ def test_survey_finds_the_nodes_of_one_channel():
         for name in ("node0", "node1"):
             testbed.set_link(name, rate_mbit=80)
         testbed.restart_nodes("node0", "node1")
-        location = Location(channel=1, channel_mbit=40)
-        stations = [testbed.add_node(Link(rate_mbit=80), location=location) for _ in range(2)]
+        testbed.wait_until_ready()
+        stations = [
+            testbed.add_node(
+                Link(rate_mbit=80),
+                serve_arguments=flags,
+                location=Location(channel=1, channel_mbit=40, is_behind_nat=bool(flags)),
+            )
+            for flags in ([], ["--lend-only"])
+        ]
         testbed.wait_until_ready()
 
         def read_channels():
-            members = get_node(testbed, 0).get_members()
-            zones = [members[name]["zones"] for name in stations if name in members]
+            with get_node(testbed, 0).open_url("/v1/cluster") as response:
+                status = json.load(response)
+            nodes = status.get("nodes", []) + status.get("workers", [])
+            zones = [node["zones"] for node in nodes if node["machine_id"] in stations]
             channels = [entry["channel"] for entry in zones if entry["source"] == "measured"]
             return channels if len(channels) == 2 else None
 

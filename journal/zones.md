@@ -59,3 +59,20 @@ Simulated first-token seconds of the idle office with both Wi-Fi machines on one
 | 12,000, compressed | 15.1 | 10.8 | 12.2 |
 
 The last row is a loss: the channel just carries the six-machine plan, but not within 80% of its rate.
+
+Seven searches, which also tried each site without its channels, took 11 ms for 1,600 tokens on 64 workers. Four take 5 ms, and 8 ms on 250, with predicted
+times within 1%. For 12,000 tokens they take 15 and 22 ms. Without zones, these figures are 2, 3, 6 and 7 ms.
+
+## Sixty-four workers
+
+Simulated with the 8B's times: five storage nodes and 64 workers on two floors, half of them on one 300 Mbit/s channel a floor. One worker is suspended every 5 s,
+for 30 s. After 330 s for the survey, 417 prompts of 1,600 tokens arrive at 5,000 an hour, with answers of 200. The time to select passages is not included.
+
+| Uplink | Zones | On time in 4 s |
+|---|---|---|
+| 1,000 Mbit/s | Surveyed | 416, 411, 417 and 417 with four seeds: 99.6% |
+| 1,000 Mbit/s | Ignored, though the parents' links still count | 395 |
+| 100 Mbit/s | Surveyed | 208 |
+
+Every miss was a busy refusal. **The last row is open.** Its survey had not reached six workers and had missed the channel of two. The choice of a standby
+also ignores zones, so its copy can cross the uplink. Neither cause was confirmed.

@@ -36,6 +36,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Decode beside a prefill](decode-beside-prefill.md)
 - [Decode inside a prefill's products](interleaved-decode.md)
 - [Speculation by prompt lookup](prompt-lookup.md)
+- [Speculation with a draft model](draft-model-speculation.md)
 - [Default sampling, loops and thinking](sampling-and-thinking.md)
 - [Grammars and tools](grammars-and-tools.md)
 
@@ -102,6 +103,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Links under load](links-under-load.md)
 - [A round trip that rises while a connection is open](rising-round-trip.md)
 - [Addresses and certificates](addresses-and-certificates.md)
+- [Lent machines as workers](worker-nodes.md)
 
 ## Memory and spans
 
@@ -121,6 +123,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Recovery and moves under load](recovery-under-load.md)
 - [Successive crashes under 26 sessions](successive-crashes.md)
 - [Spare standbys](spare-standbys.md)
+- [Faults with 25 whole contracts](faults-at-full-load.md)
 - [The event loop's priority, and gaps on a loaded machine](event-loop-priority.md)
 - [Failover and handover in the clients](client-failover.md)
 - [Stalls without a fault to explain them](stalls.md)
@@ -130,6 +133,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Replication: any three replicas, found by asking everyone](replication-without-consensus.md)
 - [A majority for the catalog](majority-for-the-catalog.md)
 - [Keeping two histories apart](keeping-histories-apart.md)
+- [A million records: a packed index, and repair in batches](million-records.md)
 - [Bounded disk use: short retention, token blocks and surplus copies](bounded-disk-use.md)
 - [Removing a node that knows the cluster secret](removing-a-node.md)
 - [Backing up a running cluster](online-backup.md)

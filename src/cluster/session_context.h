@@ -30,6 +30,7 @@ struct SessionContext {
   Duration retention_period{0};  // Unless it is 0, no unused span is kept for longer.
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
+  bool keeps_spares = true;          // Only a simulation of the loss of every copy clears it.
   int64_t last_admission_order = 0;  // A Lamport clock, which request leases carry.
   // True if this node's catalog has the deletion of the record or the purge of the principal.
   std::function<bool(const std::string& response_id, const std::string& principal)> is_deleted =
@@ -38,6 +39,9 @@ struct SessionContext {
   std::function<bool(const std::string& principal)> is_revoked = [](const std::string&) {
     return false;
   };
+  // False if an admin keeps the header's person or group off worker nodes.
+  std::function<bool(const wire::ResponseHeader&)> may_use_workers =
+      [](const wire::ResponseHeader&) { return true; };
   bool is_model_replaced = false;  // See CoreSettings.
 
   Instant GetTime() const { return core.now; }
@@ -59,10 +63,10 @@ struct SessionContext {
     return *core.outbox.messages.back().envelope.mutable_session();
   }
 
-  // Queues `message` for every reachable node, this one included.
+  // Queues `message` for every reachable node but the worker nodes, this one included.
   void BroadcastMessage(const wire::SessionMessage& message) {
     for (const auto& [node, state] : view.nodes) {
-      if (state.is_reachable) AddMessage(node) = message;
+      if (state.is_reachable && state.parent.empty()) AddMessage(node) = message;
     }
   }
 

@@ -24,6 +24,7 @@ class ExecutorHarness {
 
   void Submit(ExecutorCommand command) { executor_.Submit(std::move(command)); }
   std::shared_ptr<void> AcquirePause() { return executor_.AcquirePause(); }
+  void SetDraftSettings(DraftSettings settings) { executor_.SetDraftSettings(std::move(settings)); }
 
   // Starts `range` with every output that it can produce. The last range of a response generates.
   void StartRange(TaskId task_id, const SharedHeader& header, TokenRange range,
@@ -31,7 +32,7 @@ class ExecutorHarness {
     const bool generates = range.end == header->prompt_tokens_size() + std::ssize(known_tokens);
     Submit(StartTask{task_id, header, range,
                      ListProducibleContext(DecodePlan(header->plan()), range), generates,
-                     std::move(known_tokens), priority});
+                     /*emits_rows_in_prefill=*/false, std::move(known_tokens), priority});
   }
 
   void Import(TaskId task_id, const std::vector<ChunkProduced>& imported_chunks) {

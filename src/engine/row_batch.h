@@ -23,6 +23,7 @@ struct RowOrigin {
   int position = 0;
   TokenId token_id = 0;
   RowPrecision precision = RowPrecision::kEightBits;
+  int rope_position = position;  // It differs only in a TokenTree.
 };
 
 // Consecutive rows of a batch.

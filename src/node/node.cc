@@ -11,6 +11,7 @@
 
 #include "base/request_memory.h"
 #include "base/signals.h"
+#include "cluster/worker_nodes/worker_registry.h"
 #include "node/administration.h"
 #include "node/calibration/calibration_document_expiry.h"
 #include "node/calibration/probe_calibration.h"
@@ -23,6 +24,7 @@
 #include "node/host/stall_monitor.h"
 #include "node/https_certificate.h"
 #include "node/models/deadline_check.h"
+#include "node/models/draft_allocator.h"
 #include "node/models/draft_model_loader.h"
 #include "node/models/model_dry_run.h"
 #include "node/models/model_rollout.h"
@@ -65,16 +67,12 @@ constexpr milliseconds kMinDrainTime(300);
 constexpr std::chrono::seconds kMaxHandoverDelay(15);
 
 std::unexpected<Error> MakeSuccessorError(const NodeSettings& settings) {
-  const std::string directory = settings.data_directory.string();
-  const std::string merge_step = fmt::format(
-      "Its files are intact, and can have changes that the new cluster lacks: run `seqsplit merge "
-      "{}` with that cluster's --url and admin key. ",
-      directory);
   return MakeError(ErrorCode::kConflict,
-                   "node {} has stopped, because a restore has replaced its cluster. {}To use this "
-                   "machine again, move its data directory and configuration file away, and run "
-                   "the new join command",
-                   settings.node_id, settings.stores_records ? merge_step : "");
+                   "node {} has stopped, because a restore has replaced its cluster. Its files are "
+                   "intact, and can have changes that the new cluster lacks: run `seqsplit merge "
+                   "{}` with that cluster's --url and admin key. To use this machine again, move "
+                   "its data directory and configuration file away, and run the new join command",
+                   settings.node_id, settings.data_directory.string());
 }
 
 class RunningNode final : public Node {
@@ -89,16 +87,13 @@ class RunningNode final : public Node {
                               StateFile::Open(settings_.data_directory, settings_.node_id));
     if (state_file_->GetState().has_successor()) return MakeSuccessorError(settings_);
     SEQSPLIT_RETURN_IF_ERROR(FinishSetAside(settings_.data_directory));
-    if (!settings_.stores_records)
-      SEQSPLIT_RETURN_IF_ERROR(PrepareLendOnlyDirectory(settings_.data_directory));
     SEQSPLIT_ASSIGN_OR_RETURN(assets_, PrepareNodeAssets(settings_, *state_file_));
     const wire::NodeState state = state_file_->GetState();
     const MemoryBudget memory_budget = ComputeMemoryBudget(settings_, *assets_.model);
     SEQSPLIT_ASSIGN_OR_RETURN(CoreSettings core_settings,
                               BuildCoreSettings(settings_, assets_, state, memory_budget));
     SEQSPLIT_ASSIGN_OR_RETURN(std::unique_ptr<RecordStore> store,
-                              settings_.stores_records ? RecordStore::Open(settings_.data_directory)
-                                                       : RecordStore::OpenInMemory());
+                              RecordStore::Open(settings_.data_directory));
     const RecordStore& opened_store = *store;
     SEQSPLIT_ASSIGN_OR_RETURN(
         network_, PeerNetwork::Start(event_loop_, settings_, assets_.private_key, state));
@@ -127,7 +122,7 @@ class RunningNode final : public Node {
         event_loop_.get_executor(), *network_, driver_->GetView(),
         [this](LinkRatesMeasured rates) { driver_->ApplyInput(MembershipInput(rates)); });
     surveyor_ = std::make_unique<ZoneSurveyor>(
-        event_loop_.get_executor(), *network_, driver_->GetView(), *prober_,
+        event_loop_.get_executor(), *network_, driver_->GetCore().GetComputeView(), *prober_,
         [this](ZonesAssigned zones) { driver_->ApplyInput(MembershipInput(std::move(zones))); });
     model_tasks_ = std::make_unique<ModelTaskExchange>(event_loop_, *network_, driver_->GetView(),
                                                        GetModel().config.shape, *selection_,
@@ -149,6 +144,7 @@ class RunningNode final : public Node {
     SEQSPLIT_RETURN_IF_ERROR(CommitModelTrial(settings_, *state_file_));
     StartModelServices();
     draft_model_.emplace(event_loop_, *network_, settings_, memory_budget.session_bytes);
+    draft_allocator_.emplace(GetModel());
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
     model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
@@ -189,6 +185,7 @@ class RunningNode final : public Node {
       for (const auto& [node, member] : driver_->GetView().nodes) {
         network_->GetTransport().SetMinRoundTripTime(node, member.min_round_trip_time);
       }
+      RecordWorkerExclusion();
       UpdateSelection();
       model_rollout_->UpdateRegistry(GetModelIdentity());
       document_expiry_->UpdateRegistry();
@@ -282,17 +279,24 @@ class RunningNode final : public Node {
 
   int64_t CountDraftLimitBytes() const { return unneeded_bytes_ - embedding_bytes_; }
 
-  // Requests get the budget that no session needs, then embeddings, then the draft model.
+  // Requests get the budget that no session needs, then embeddings, then the draft model, then its
+  // contexts.
   void UpdateExternalMemory() {
     RequestMemory& requests = RequestMemory::GetProcessMemory();
-    const ExternalMemory memory{.optional_bytes = draft_model_->GetMemoryBytes() + embedding_bytes_,
-                                .request_bytes = requests.CountBudgetBytes()};
+    const ExternalMemory memory{
+        .optional_bytes =
+            draft_model_->GetMemoryBytes() + draft_allocator_->GetMemoryBytes() + embedding_bytes_,
+        .request_bytes = requests.CountBudgetBytes()};
     if (std::exchange(external_memory_, memory) != memory) driver_->ApplyInput(memory);
     unneeded_bytes_ = driver_->GetCore().CountUnneededBytes();
     requests.SetBudgetLimit(memory.request_bytes + unneeded_bytes_);
     draft_model_->UnloadIfAbove(CountDraftLimitBytes(), [this] {
       if (const auto selector = selection_->GetLoadedSelector()) selector->SetExpander(nullptr);
     });
+    const std::shared_ptr<RequestExpander> expander = draft_model_->GetExpander();
+    driver_->GetExecutor().SetDraftSettings(draft_allocator_->AllocateSessions(
+        expander ? expander->GetModel() : nullptr, GetSelf().generating_session_count,
+        CountDraftLimitBytes() - draft_model_->GetMemoryBytes()));
   }
 
   void UpdateSpareResources() {
@@ -389,6 +393,15 @@ class RunningNode final : public Node {
     });
   }
 
+  void RecordWorkerExclusion() {
+    const auto& exclusions = driver_->GetCore().GetUnrecordedWorkerExclusions();
+    if (exclusions.empty() || std::exchange(is_recording_exclusion_, true)) return;
+    const auto& [worker, cause] = *exclusions.begin();
+    GetService().StartCall(
+        WriteRegistryCall{std::string(kWorkerExclusionKeyPrefix) + worker, cause},
+        [this](const ClientEvent&) { is_recording_exclusion_ = false; });
+  }
+
   void ApplyRejoinRequest() {
     const std::optional<RejoinRequest>& request = driver_->GetCore().GetRejoinRequest();
     if (!request || outcome_) return;
@@ -432,6 +445,7 @@ class RunningNode final : public Node {
                              {"model_change", model_updater_->DescribeChange()},
                              {"is_model_change_confirmed", model_rollout_->IsConfirmed()},
                              {"draft_model", draft_model_->DescribeModel()},
+                             {"speculation", draft_allocator_->DescribeSpeculation()},
                              {"model_dry_run", model_dry_run_.DescribeCheck()},
                              {"model_perplexity", perplexity_check_->DescribeCheck()},
                              {"routing_probe", probe_calibration_->DescribeProbe()},
@@ -440,6 +454,7 @@ class RunningNode final : public Node {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
     fields["set_aside_stores"] = set_aside_monitor_->DescribeStores();
+    fields["peer_address"] = network_->GetTransport().GetAdvertisedAddress();
     fields["protocol"] = protocol_activation_->DescribeVersions();
     fields["needs_ca_key"] = !settings_.certificate_hosts.empty();
     fields["has_ca_key"] = certificates_->IsAuthorityHolder();
@@ -530,6 +545,7 @@ class RunningNode final : public Node {
   std::unique_ptr<ModelUpdater> model_updater_;
   std::unique_ptr<ModelServer> model_server_;
   std::optional<DraftModelLoader> draft_model_;
+  std::optional<DraftAllocator> draft_allocator_;
   ExternalMemory external_memory_;  // As the core knows it.
   int64_t unneeded_bytes_ = 0;      // NodeCore::CountUnneededBytes, as of the latest tick.
   int64_t embedding_bytes_ = 0;
@@ -549,6 +565,7 @@ class RunningNode final : public Node {
   std::function<bool()> has_open_request_;
   bool is_saving_address_ = false;
   bool is_reporting_outcome_ = false;
+  bool is_recording_exclusion_ = false;
   bool is_draining_ = false;
   bool has_logged_settings_ = false;
   bool needs_store_retry_ = false;

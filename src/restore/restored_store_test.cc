@@ -83,8 +83,8 @@ TEST_F(RestoredStoreTest, TheLongestCopyGetsTheKeyDecisionOfAShorterOne) {
       RestoreArchives({WriteArchive(2, {decided}),
                        WriteArchive(1, {BuildRecord("record", 3), BuildRecord("record", 40)})});
   ASSERT_THAT(snapshot.records, testing::SizeIs(1));
-  EXPECT_EQ(snapshot.records[0].token_count(), 40);
-  EXPECT_TRUE(snapshot.records[0].metadata().key_vote().is_decided());
+  EXPECT_EQ(snapshot.records.Unpack(0).token_count(), 40);
+  EXPECT_TRUE(snapshot.records.Unpack(0).metadata().key_vote().is_decided());
 }
 
 TEST_F(RestoredStoreTest, AFinalLengthCutsTheCopiesOfItsOwnClusterOnly) {
@@ -92,13 +92,13 @@ TEST_F(RestoredStoreTest, AFinalLengthCutsTheCopiesOfItsOwnClusterOnly) {
       WriteArchive(2, {BuildRecord("record", 5),
                        BuildCatalogEntry(wire::CatalogEntry::CANCELLATION, "record", "5")});
   const fs::path stale = WriteArchive(1, {BuildRecord("record", 9)});
-  EXPECT_EQ(RestoreArchives({cancelled, stale}).records.at(0).token_count(), 5);
+  EXPECT_EQ(RestoreArchives({cancelled, stale}).records.Unpack(0).token_count(), 5);
 
   const fs::path continued = WriteArchive(
       1, {BuildRecord("record", 9),
           BuildCatalogEntry(wire::CatalogEntry::REGISTRY, "restore/00000000000000000007", "7")});
   const StoreSnapshot snapshot = RestoreArchives({cancelled, continued});
-  EXPECT_EQ(snapshot.records.at(0).token_count(), 9);
+  EXPECT_EQ(snapshot.records.Unpack(0).token_count(), 9);
   const auto marker = std::ranges::find(snapshot.catalog, "record", &wire::CatalogEntry::key);
   ASSERT_NE(marker, snapshot.catalog.end());
   EXPECT_EQ(ParseFinalLength(*marker), std::nullopt);

@@ -15,10 +15,12 @@ struct ClusterProfile {
   };
   std::string_view model_hash;
   std::vector<Node> nodes;
+  std::vector<Node> workers;  // All of them start switched on.
   int founder_index = 0;
   Balancing balancing = Balancing::kAuto;
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
+  bool keeps_spares = true;
 };
 
 // Draws two to six machines, and one more, for the small model.
@@ -31,8 +33,8 @@ ClusterProfile BuildOfficeProfile(int machine_count);
 // Puts the office's Wi-Fi machines on one channel of 300 Mbit/s, and makes all zones unknown.
 void ShareOfficeChannel(ClusterProfile& profile);
 
-// Returns wired storage machines and lent machines, half of which are on Wi-Fi, and one more. They
-// alternate between two floors, each with one channel of 300 Mbit/s.
+// Returns wired storage machines, one machine that is off, and workers, of which the second half is
+// on Wi-Fi. They alternate between two floors, each with one channel of 300 Mbit/s.
 ClusterProfile BuildFirmProfile(int storage_count, int lent_count, double uplink_bits_per_second);
 
 }  // namespace seqsplit::simulator

@@ -1,6 +1,7 @@
 #include "cluster/gateway/holdings_search.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace seqsplit {
@@ -22,7 +23,11 @@ HoldingsSearch::HoldingsSearch(SessionContext& context, const wire::ResponseHead
   query.set_block_keys(block_keys);
   context_.BroadcastMessage(message);
   for (const auto& [node, state] : context_.view.nodes) {
-    if (state.is_reachable) pending_nodes_.insert(node);
+    const bool is_worker = !state.parent.empty();
+    if (state.is_reachable && (!is_worker || expected_holders_.contains(node))) {
+      pending_nodes_.insert(node);
+      if (is_worker) context_.AddMessage(node) = message;
+    }
     if (state.AcceptsTasks()) compute_nodes_.insert(node);
   }
 }
@@ -32,9 +37,16 @@ void HoldingsSearch::HandleReply(const NodeId& sender, const wire::HoldingsReply
   if (reply.is_gateway() && sender != context_.view.self) has_other_gateway_ = true;
   if (ignored_nodes_.contains(sender)) return;
   for (const wire::SpanIdentity& span : reply.spans()) holdings_.AddSpan(sender, span);
-  if (reply.has_orphaned_job() && context_.view.AcceptsTasks(sender)) orphaned_owner_ = sender;
+  if (reply.has_orphaned_job()) orphaned_owner_ = sender;
+  if (reply.is_decoding()) decoding_node_ = sender;
+  if (reply.has_standby_rank()) ranked_standbys_.emplace(reply.standby_rank(), sender);
   const bool is_expected = !reply.spans().empty() && expected_holders_.erase(sender) > 0;
   if (orphaned_owner_ || (is_expected && expected_holders_.empty())) pending_nodes_.clear();
+}
+
+std::vector<NodeId> HoldingsSearch::ListStandbys() const {
+  const auto nodes = std::views::values(ranked_standbys_);
+  return {nodes.begin(), nodes.end()};
 }
 
 std::set<NodeId> HoldingsSearch::ListCoveredNodes() const {

@@ -17,7 +17,10 @@ constexpr size_t kMaxMismatchCount = 3;
 std::optional<NodeId> FindSuspectedNode(const ClusterView& view, const GatewayJob& job) {
   std::vector<NodeId> nodes;
   for (const auto& [node, state] : view.nodes) {
-    if (state.is_reachable && state.is_suspected) nodes.push_back(node);
+    // Among many worker nodes, some are always being suspended.
+    if (state.is_reachable && state.is_suspected &&
+        (state.parent.empty() || job.GetProgress().ListRequiredNodes().contains(node)))
+      nodes.push_back(node);
   }
   if (nodes.size() != 1 || !job.GetProgress().ListRequiredNodes().contains(nodes.front()))
     return std::nullopt;
@@ -98,6 +101,14 @@ bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
   predicted_time = ConvertToDuration(ConvertToSeconds(predicted_time) *
                                      job.GetProgress().MeasureSlowdown(avoided_nodes));
   return IsSignificantlyShorter(predicted_time, remaining_time);
+}
+
+// A node that has stalled briefly can catch up, but a candidate that is too slow cannot.
+bool DoesHedgeSaveDeadline(const ClusterView& view, const GatewayJob& job, Duration predicted_time,
+                           Duration time_to_refusal) {
+  return predicted_time <= time_to_refusal &&
+         (FindSuspectedNode(view, job) ||
+          !IsSignificantlyShorter(job.ProjectRemainingTime(), time_to_refusal));
 }
 
 bool IsTakeover(const Plan& plan, const Placement& placement) {

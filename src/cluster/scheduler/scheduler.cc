@@ -57,6 +57,7 @@ void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& 
   if (const uint64_t update_id = message.cache_update().update_id(); update_id != 0)
     context_.AddMessage(sender).mutable_cache_update_ack()->set_update_id(update_id);
   if (message.has_request_lease()) HandleLease(sender, message.request_lease());
+  if (message.has_move_refusal()) balancer_.HandleRefusal(sender, message.move_refusal().target());
   if (message.has_plan_request()) {
     const wire::PlanRequest& request = message.plan_request();
     wire::PlanReply reply = AnswerRequest({sender, request.request_number()}, request);
@@ -174,9 +175,12 @@ wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRe
                             .service_seconds = arrival_rate_.GetServiceSeconds()};
   if (request.work_class() == wire::WORK_CLASS_DEADLINE)
     arrivals.requests_per_second = arrival_rate_.GetRequestsPerSecond(context_.GetTime());
-  // An admitted request has lost time to a fault, so it reads its fastest prompt.
-  const auto choice = ChoosePrompt(context_.planner, view, variants.planner_requests,
-                                   request.is_admitted() ? std::nullopt : std::optional(arrivals));
+  // An admitted request has lost time to a fault, so it reads its fastest prompt, unless a longer
+  // one leaves half of a re-split's remaining time.
+  const Duration sufficient_time(request.has_replaced_plan() ? request.deadline_us() / 2 : 0);
+  const auto choice =
+      ChoosePrompt(context_.planner, view, variants.planner_requests,
+                   request.is_admitted() ? std::nullopt : std::optional(arrivals), sufficient_time);
   if (ShouldAwaitRunningPrefill(key, request, choice ? &choice->proposal : nullptr))
     return EncodeDeferral();
   if (!choice) return ReviewRefusal(key, variants, view, choice.error());

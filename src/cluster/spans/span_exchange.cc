@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/worker_id.h"
+
 namespace seqsplit {
 namespace {
 
@@ -113,6 +115,11 @@ bool SpanExchange::HandleChunk(const NodeId& sender, const wire::SpanChunk& chun
     RestartSubscriptions(sender);
     return false;
   }
+  const auto is_requested = [&](const Subscription& subscription) {
+    const FetchHandle fetch = subscription.fetch.lock();
+    return fetch && subscription.source == sender && fetch->span->name == chunk.name();
+  };
+  if (IsWorkerId(sender) && std::ranges::none_of(subscriptions_, is_requested)) return false;
   if (chunk.has_owner()) cache_.AdoptOwner(chunk.name(), chunk.owner());
   return StoreChunk(chunk.name(), chunk.layer(), bytes, chunk.checksum());
 }
@@ -170,7 +177,13 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
                          .lease = Lease(context_)})
           .first->second;
   subscriber.next_layer = std::max(subscriber.next_layer, subscription.first_layer());
-  subscriber.received_layer_count = subscription.first_layer();
+  if (std::exchange(subscriber.received_layer_count, subscription.first_layer()) <
+      subscription.first_layer()) {
+    subscriber.progress_time = context_.GetTime();
+  } else if (IsBehindOtherTransfers(subscriber)) {
+    context_.AddMessage(sender).mutable_span_delay()->set_subscription_id(
+        subscription.subscription_id());
+  }
   subscriber.lease.Renew();
   if (subscriber.received_layer_count >= subscriber.part_end_layer) subscriber.part_byte_count = 0;
   if (subscriber.part_byte_count > 0) return;
@@ -181,6 +194,48 @@ void SpanExchange::HandleSubscription(const NodeId& sender,
   if (subscriber.span || !subscription.is_background()) return;
   context_.AddMessage(sender).mutable_span_absence()->set_subscription_id(
       subscription.subscription_id());
+}
+
+void SpanExchange::ReportAbandonedSpan(const NodeId& sender,
+                                       const wire::SpanSubscription& subscription,
+                                       const std::function<bool(const SpanPin&)>& is_computed) {
+  if (!subscription.is_background() || files_.Contains(subscription.name())) return;
+  const SpanPin span = cache_.FindSpan(subscription.name());
+  const auto fetches_span = [&](const Subscription& own_subscription) {
+    const FetchHandle fetch = own_subscription.fetch.lock();
+    return fetch && fetch->span == span;
+  };
+  if (!span || cache_.IsComplete(*span) || std::ranges::any_of(subscriptions_, fetches_span) ||
+      is_computed(span))
+    return;
+  context_.AddMessage(sender).mutable_span_absence()->set_subscription_id(
+      subscription.subscription_id());
+}
+
+// Some of its chunks are queued, and the uplink has recently carried chunks that precede them.
+bool SpanExchange::IsBehindOtherTransfers(const Subscriber& subscriber) const {
+  if (subscriber.lane != Lane::kBulk || subscriber.next_layer <= subscriber.received_layer_count)
+    return false;
+  return std::ranges::any_of(subscribers_, [&](const auto& entry) {
+    const Subscriber& other = entry.second;
+    return other.lane == Lane::kBulk && other.order.priority < subscriber.order.priority &&
+           other.progress_time > context_.GetTime() - context_.timing.lease_duration;
+  });
+}
+
+void SpanExchange::HandleDelay(const NodeId& sender, const wire::SpanDelay& delay) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.source == sender && subscription.id == delay.subscription_id())
+      subscription.delay_end_time = context_.GetTime() + context_.timing.renewal_interval;
+  }
+}
+
+bool SpanExchange::IsDelayed(int64_t priority) const {
+  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+    if (context_.GetTime() >= subscription.delay_end_time) return false;
+    const FetchHandle fetch = subscription.fetch.lock();
+    return fetch && fetch->order.priority == priority;
+  });
 }
 
 void SpanExchange::HandleAbsence(const NodeId& sender, const wire::SpanAbsence& absence) {

@@ -17,6 +17,8 @@ namespace {
 constexpr double kProposalBonus = 0.9;
 // A session earns a spare for each this many tokens. Most answers end before the first.
 constexpr int kTokenCountPerSpare = 256;
+// A session with a long rebuild gets its first spare at once, and the next after this many tokens.
+constexpr int kTokenCountPerEarlySpare = 64;
 // A copy takes up to half a CPU at each end, so a second spare waits for any longer prefill.
 constexpr Duration kMaxBacklogForNewSpare = std::chrono::milliseconds(300);
 // With less of its budget free, a node takes only small tasks of a prefill.
@@ -130,8 +132,8 @@ class StandbySelector {
   std::vector<NodeId> ListCandidates(const OwnedSession& session) const {
     std::vector<NodeId> nodes;
     for (const auto& [node, state] : view_.nodes) {
-      if (node != view_.self && state.AcceptsTasks() && HasMemory(node, session) &&
-          !session.standbys->HasRefused(node) &&
+      if (node != view_.self && state.parent.empty() && state.AcceptsTasks() &&
+          HasMemory(node, session) && !session.standbys->HasRefused(node) &&
           std::ranges::count(session.standbys->GetFeeds(), node, &StandbyFeed::GetStandby) == 0) {
         nodes.push_back(node);
       }
@@ -162,16 +164,21 @@ class StandbySelector {
   // A holder is taken at once. A new copy waits for the earlier ones, and for a link with few
   // others, so that a fast link or a returning node takes most of them.
   NodeId SelectSpare(const OwnedSession& session) {
-    if (slow_link_nodes_.contains(view_.self)) return {};
     const StandbySet& standbys = *session.standbys;
-    const auto standby_count = std::ssize(standbys.GetFeeds());
-    const bool needs_copy = standbys.GetFeeds().back().IsReady() &&
-                            session.token_count >= kTokenCountPerSpare * standby_count;
+    if (!standbys.HasFastSource(slow_link_nodes_)) return {};
+    const int standby_count = static_cast<int>(standbys.GetFeeds().size());
+    const int min_token_count = session.has_long_rebuild
+                                    ? kTokenCountPerEarlySpare * (standby_count - 1)
+                                    : kTokenCountPerSpare * standby_count;
+    // The owner's uplink is idle until the first token, so two copies can share it.
+    const bool needs_copy = (standbys.GetFeeds().back().IsReady() || session.token_count == 0) &&
+                            session.token_count >= min_token_count;
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
       return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||
              slow_link_nodes_.contains(node) ||
-             GetFreeShare(node, session.memory_bytes) < kMinFreeShareForNewSpare;
+             (!IsWrittenToDisk(node, session) &&
+              GetFreeShare(node, session.memory_bytes) < kMinFreeShareForNewSpare);
     });
     if (nodes.empty()) return {};
     const auto get_rate = [&](const NodeId& node) { return GetLinkRate(node); };
@@ -230,14 +237,16 @@ void DivideTakeovers(const ClusterView& view, const std::set<NodeId>& slow_link_
 
 }  // namespace
 
-void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions) {
+void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions,
+                    bool keeps_spares) {
   if (sessions.empty()) return;
   const std::set<NodeId> slow_link_nodes = view.ListSlowLinkNodes();
   for (const OwnedSession& session : sessions) {
     session.standbys->RemoveUnusableStandbys(slow_link_nodes);
   }
   StandbySelector selector(view, slow_link_nodes, sessions);
-  for (int standby_count = 0; standby_count < StandbySet::kMaxStandbyCount; ++standby_count) {
+  const int max_standby_count = keeps_spares ? StandbySet::kMaxStandbyCount : 1;
+  for (int standby_count = 0; standby_count < max_standby_count; ++standby_count) {
     for (const OwnedSession& session : sessions) selector.AddStandby(session, standby_count);
   }
   for (const OwnedSession& session : sessions) selector.MoveCopyIfNeeded(session);

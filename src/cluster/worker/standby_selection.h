@@ -16,10 +16,12 @@ struct OwnedSession {
   TakeoverCost takeover;
   bool is_saved = false;
   bool can_be_copied = true;
+  bool has_long_rebuild = false;
 };
 
 // Replaces the standbys of an owner's sessions that are lost or whose node is full, adds spares,
 // and divides the takeovers among the ready standbys. See journal/spare-standbys.md.
-void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions);
+void AssignStandbys(const ClusterView& view, std::span<const OwnedSession> sessions,
+                    bool keeps_spares = true);
 
 }  // namespace seqsplit

@@ -39,15 +39,20 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
     case wire::SessionMessage::kLeaseRenewal:
       return HandleLeaseRenewal(sender, message.lease_renewal());
     case wire::SessionMessage::kJobRelease:
+      kept_outputs_.RemoveSpans({sender, message.job_release().job_id()});
       return RemoveJob({sender, message.job_release().job_id()});
     case wire::SessionMessage::kCacheUpdateAck:
       return cache_.HandleUpdateAck(sender, message.cache_update_ack());
     case wire::SessionMessage::kSpanSubscription:
-      return exchange_.HandleSubscription(sender, message.span_subscription());
+      exchange_.HandleSubscription(sender, message.span_subscription());
+      return exchange_.ReportAbandonedSpan(sender, message.span_subscription(),
+                                           std::bind_front(&Worker::IsSpanProvided, this));
     case wire::SessionMessage::kSpanUnsubscription:
       return exchange_.HandleUnsubscription(sender, message.span_unsubscription());
     case wire::SessionMessage::kSpanAbsence:
       return exchange_.HandleAbsence(sender, message.span_absence());
+    case wire::SessionMessage::kSpanDelay:
+      return exchange_.HandleDelay(sender, message.span_delay());
     case wire::SessionMessage::kSpanChunk:
       if (exchange_.HandleChunk(sender, message.span_chunk(), attachment)) {
         ImportChunks();
@@ -67,7 +72,7 @@ void Worker::HandleMessage(const NodeId& sender, const wire::SessionMessage& mes
       for (auto& [key, job] : jobs_) job.HandleHoldingsReply(sender, message.holdings_reply());
       return;
     case wire::SessionMessage::kMoveAdviceForOwner:
-      return ForwardMoveAdvice(message.move_advice_for_owner());
+      return ForwardMoveAdvice(sender, message.move_advice_for_owner());
     case wire::SessionMessage::kHeadLease:
       return head_service_.HandleLease(sender, message.head_lease(),
                                        BuildLedger().CountFreeBytes());
@@ -124,13 +129,15 @@ void Worker::RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remo
   }
 }
 
+bool Worker::IsSpanProvided(const SpanPin& span) const {
+  return std::ranges::any_of(jobs_,
+                             [&](const auto& entry) { return entry.second.ProvidesSpan(span); });
+}
+
 // A placement is made from reports of caches, and a span can have been evicted or erased since.
 Status Worker::CheckLocalInputs(const WorkerJob& job) const {
   for (const SpanPin& span : job.ListLocalInputs()) {
-    const auto provides_span = [&](const auto& entry) { return entry.second.ProvidesSpan(span); };
-    if (cache_.IsComplete(*span) || files_.Contains(span->name) ||
-        std::ranges::any_of(jobs_, provides_span))
-      continue;
+    if (cache_.IsComplete(*span) || files_.Contains(span->name) || IsSpanProvided(span)) continue;
     return MakeError(ErrorCode::kNotFound, "input [{}, {}) is no longer cached",
                      span->identity.range().begin(), span->identity.range().end());
   }
@@ -173,15 +180,18 @@ void Worker::MaintainStandbys() {
                         .token_count = job.CountTokens(),
                         .takeover = {session.cache_bytes, session.takeover_operation_count},
                         .is_saved = session.is_saved,
-                        .can_be_copied = job.GetStandbys().CanCopySession(session)});
+                        .can_be_copied = job.GetStandbys().CanCopySession(session),
+                        .has_long_rebuild = session.has_long_rebuild});
   }
-  AssignStandbys(context_.view, sessions);
+  AssignStandbys(context_.view, sessions, context_.keeps_spares);
 }
 
 std::map<Worker::JobKey, WorkerJob>::const_iterator Worker::FindOrphanedJob(
-    const std::string& response_id) const {
+    const std::string& response_id, bool is_gateway_lost) const {
   return std::ranges::find_if(jobs_, [&](const auto& entry) {
-    return entry.second.GetResponseId() == response_id && entry.second.IsOrphaned();
+    const WorkerJob& job = entry.second;
+    return job.GetResponseId() == response_id &&
+           (is_gateway_lost ? job.HasGenerated() : job.IsOrphaned());
   });
 }
 
@@ -195,6 +205,11 @@ void Worker::AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& 
   };
   add_spans(cache_);
   add_spans(files_);
+  if (const std::optional<int> rank = standby_copies_.FindRank(query.response_id()))
+    reply.set_standby_rank(*rank);
+  // Unless the job is known to be orphaned, only the spans that this node can provide are listed.
+  const auto decode = FindOrphanedJob(query.response_id(), /*is_gateway_lost=*/true);
+  reply.set_is_decoding(decode != jobs_.end());
   const auto orphan = FindOrphanedJob(query.response_id());
   if (orphan == jobs_.end()) return;
   reply.set_has_orphaned_job(true);
@@ -204,7 +219,7 @@ void Worker::AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& 
 }
 
 void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment) {
-  const auto orphan = FindOrphanedJob(assignment.header().response_id());
+  const auto orphan = FindOrphanedJob(assignment.header().response_id(), assignment.adopts_job());
   if (orphan == jobs_.end() || orphan->first.first == key.first) return;
   auto entry = jobs_.extract(orphan);
   if (!entry.mapped().ChangeGateway(key.first, assignment)) return entry.mapped().StopTasks();
@@ -226,7 +241,12 @@ Status Worker::CheckDeadline(const wire::JobAssignment& assignment) const {
 
 void Worker::HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal) {
   const JobKey key(gateway, renewal.job_id());
-  if (const auto found = jobs_.find(key); found != jobs_.end()) {
+  const auto found = jobs_.find(key);
+  if (renewal.keeps_only_outputs()) {
+    if (found != jobs_.end()) kept_outputs_.AddSpans(key, found->second.ListSessionOutputs());
+    kept_outputs_.RenewLease(key);
+    RemoveJob(key);
+  } else if (found != jobs_.end()) {
     found->second.RenewLease(renewal);
   } else {
     SendFailureReport(key, wire::JobReport::STATE_UNKNOWN, "the node has no such job");
@@ -244,11 +264,14 @@ void Worker::SendFailureReport(const JobKey& key, wire::JobReport::State state,
 
 // Prefers sessions whose copy on the target is ready, then those that need a copy anyway, then
 // those with the most tokens left for each byte to copy.
-void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
+void Worker::ForwardMoveAdvice(const NodeId& scheduler, const wire::MoveAdvice& advice) {
   if (!context_.view.AcceptsTasks(advice.target())) return;
+  const NodeView& target = context_.view.nodes.at(advice.target());
   std::vector<std::tuple<bool, bool, double, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
-    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount) continue;
+    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount ||
+        !IsLoadMoveRepaid(context_.planner, context_.GetSelf(), target, job.CountTokens()))
+      continue;
     const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();
     candidates.emplace_back(
         std::ranges::count(standbys, advice.target()) > 0, standbys.empty(),
@@ -256,8 +279,9 @@ void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
         key);
   }
   std::ranges::sort(candidates, std::greater());
-  int64_t movable_bytes = CountMovableBytes(context_.view.nodes.at(advice.target()));
-  for (int moved_count = 0; const auto& candidate : candidates) {
+  int64_t movable_bytes = CountMovableBytes(target);
+  int moved_count = 0;
+  for (const auto& candidate : candidates) {
     const auto& key = std::get<JobKey>(candidate);
     const int64_t cache_bytes = jobs_.at(key).GetSession().cache_bytes;
     if (cache_bytes > movable_bytes || moved_count++ >= advice.session_count()) continue;
@@ -266,6 +290,7 @@ void Worker::ForwardMoveAdvice(const wire::MoveAdvice& advice) {
     forwarded.set_job_id(key.second);
     forwarded.set_target(advice.target());
   }
+  if (moved_count == 0) *context_.AddMessage(scheduler).mutable_move_refusal() = advice;
 }
 
 std::vector<HeadCandidate> Worker::ListHeadCandidates() const {
@@ -337,6 +362,7 @@ void Worker::HandleTick() {
   for (auto& [key, job] : jobs_) job.HandleTick(FindQueueTime(job.GetPriority()));
   prefill_meter_.HandleTick(IsIdle(), [&](TaskId task_id) { return FindJob(task_id) != nullptr; });
   standby_copies_.HandleTick();
+  kept_outputs_.HandleTick();
   head_service_.HandleTick();
   head_scheduler_.HandleTick();
   exchange_.HandleTick();

@@ -10,6 +10,7 @@
 
 #include "cluster/heads/head_service.h"
 #include "cluster/replication.pb.h"
+#include "cluster/worker/kept_outputs.h"
 #include "cluster/worker/prefill_meter.h"
 #include "cluster/worker/standby_copies.h"
 #include "cluster/worker/worker_job.h"
@@ -60,19 +61,21 @@ class Worker {
   MemoryLedger BuildLedger() const;
 
  private:
-  using JobKey = std::pair<NodeId, uint64_t>;  // The gateway and its job ID.
+  using JobKey = KeptOutputs::JobKey;
 
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
   void RemoveJob(const JobKey& key);
   void RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remove);
-  std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id) const;
+  std::map<JobKey, WorkerJob>::const_iterator FindOrphanedJob(const std::string& response_id,
+                                                              bool is_gateway_lost = false) const;
   void AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assignment);
+  bool IsSpanProvided(const SpanPin& span) const;
   Status CheckLocalInputs(const WorkerJob& job) const;
   void AdvanceFileReads();
   void MaintainStandbys();
   Status CheckDeadline(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
-  void ForwardMoveAdvice(const wire::MoveAdvice& advice);
+  void ForwardMoveAdvice(const NodeId& scheduler, const wire::MoveAdvice& advice);
   void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause,
                          bool lacks_input = false);
   std::vector<HeadCandidate> ListHeadCandidates() const;
@@ -100,6 +103,7 @@ class Worker {
   SpanFiles files_;
   SpanExchange exchange_;
   StandbyCopies standby_copies_;
+  KeptOutputs kept_outputs_{context_};
   HeadService head_service_;
   HeadScheduler head_scheduler_;
   std::map<JobKey, WorkerJob> jobs_;

@@ -48,7 +48,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
                                       !assignment.known_tokens().empty())),
       header_(std::make_shared<const wire::ResponseHeader>(assignment.header())),
       plan_(DecodePlan(header_->plan())),
-      block_keys_(*header_),
+      block_keys_(assignment),
       sent_token_count_(assignment.known_tokens_size()),
       standbys_(context, assignment),
       start_time_(context.GetTime()),
@@ -84,6 +84,7 @@ Status WorkerJob::OpenTasks(const wire::JobAssignment& assignment) {
     SEQSPLIT_RETURN_IF_ERROR(OpenTask(placed));
   }
   UpdateSession();
+  session_.has_long_rebuild = HasSession() && HasLongRebuild();
   return {};
 }
 
@@ -96,6 +97,7 @@ void WorkerJob::StartTasks() {
                   .range = DecodeRange(task.placed.range()),
                   .outputs = task.outputs,
                   .generates = task.placed.generates(),
+                  .emits_rows_in_prefill = work_class_ == wire::WORK_CLASS_LONG_DEADLINE,
                   .known_tokens = ParseKnownTokens(tokens_),
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent()});
@@ -111,6 +113,15 @@ std::vector<SpanPin> WorkerJob::ListLocalInputs() const {
     for (const SpanInput& input : task.inputs) {
       if (input.fetch->source == context_.view.self) spans.push_back(input.fetch->span);
     }
+  }
+  return spans;
+}
+
+std::vector<SpanPin> WorkerJob::ListSessionOutputs() const {
+  std::vector<SpanPin> spans;
+  for (const auto& [span, output] : outputs_) {
+    if (span.kind != ContextKind::kCoarseSummary && cache_.IsComplete(*output))
+      spans.push_back(output);
   }
   return spans;
 }

@@ -41,6 +41,8 @@ class WorkerJob {
 
   // Returns the inputs whose source is this node.
   std::vector<SpanPin> ListLocalInputs() const;
+  // Returns the complete outputs that a new owner of the session would read.
+  std::vector<SpanPin> ListSessionOutputs() const;
   // True if a task computes `span` or fetches it from another node.
   bool ProvidesSpan(const SpanPin& span) const;
 
@@ -128,6 +130,7 @@ class WorkerJob {
   TaskExtent GetExtent(TokenRange range) const;
   int64_t EstimateOwnCacheBytes(const Task& task, int added_token_count) const;
   void UpdateSession();
+  bool HasLongRebuild() const;
   bool IsSessionWorthSaving() const;
   bool IsMemoryContended() const;
   void KeepSessionFiles();

@@ -8,6 +8,7 @@
 #include "simulator/fake_model.h"
 #include "simulator/recovery_checker.h"
 #include "simulator/scenarios/scripted_clients.h"
+#include "simulator/scenarios/trial_processes.h"
 #include "simulator/simulated_survey.h"
 
 namespace seqsplit::simulator {
@@ -53,12 +54,25 @@ ClusterProfile BuildProfile(const Command& command) {
       node.hardware.topology.source =
           zones == "ignored" ? ZoneSource::kMeasured : ZoneSource::kConfigured;
   }
+  profile.keeps_spares = command.GetInteger("keeps_spares", 1) != 0;
   if (command.GetInteger("is_compressed", 0) != 0) profile.model_hash = kCompressedLargeModelHash;
   if (command.GetInteger("has_coarse_summary", 0) != 0) profile.model_hash = kCoarseLargeModelHash;
   if (const int64_t megabyte_count = command.GetInteger("memory_mb", 0); megabyte_count > 0) {
     for (auto& node : profile.nodes) node.hardware.memory_budget_bytes = megabyte_count << 20;
   }
   return profile;
+}
+
+// The shares are those of the 8B model's selection steps.
+std::vector<PromptVariant> ListPassageVariants(int token_count) {
+  std::vector<PromptVariant> variants;
+  for (const int percent : {25, 12, 8}) {
+    const int half_count = token_count * percent / 200;
+    variants.push_back({.kept_ranges = {{0, half_count}, {token_count - half_count, token_count}},
+                        .gap_tokens = {7},
+                        .selection_step = std::string(kFakeSelectionStep)});
+  }
+  return variants;
 }
 
 class ScenarioRunner {
@@ -83,6 +97,8 @@ class ScenarioRunner {
       StartClient(command, FindNode(command.GetText("gateway", "n0")));
     } else if (verb == "traffic") {
       ScheduleTraffic(command);
+    } else if (verb == "sleep") {
+      ScheduleSleep(command);
     } else if (verb == "close") {
       clients_.CloseClient(command.name);
     } else if (verb == "resume") {
@@ -91,6 +107,15 @@ class ScenarioRunner {
       environment_.RunFor(ConvertToDuration(std::stod(command.name)));
     } else if (verb == "await") {
       AwaitEvent(command);
+    } else if (verb == "reset_metrics") {
+      clients_.ResetMetrics();
+    } else if (verb == "trial") {
+      arrival_random_.seed(command.GetInteger("arrival_seed", 0));
+      if (command.GetInteger("is_verbose", 0) != 0) environment_.EnableLog();
+    } else if (verb == "partition") {
+      SplitNetwork(FindNodes(command.name));
+    } else if (verb == "fail_over") {
+      clients_.LeaveGateways(FindNodes(command.name));
     } else if (verb == "alias") {
       SetAlias(command);
     } else {
@@ -107,6 +132,13 @@ class ScenarioRunner {
     throw std::invalid_argument("unknown node " + name);
   }
 
+  std::set<int> FindNodes(const std::string& comma_separated_names) const {
+    std::set<int> indexes;
+    std::istringstream names(comma_separated_names);
+    for (std::string name; std::getline(names, name, ',');) indexes.insert(FindNode(name));
+    return indexes;
+  }
+
   void StartClient(const Command& command, int gateway, int question_index = 0) {
     const std::string name =
         question_index == 0 ? command.name : fmt::format("{}_{}", command.name, question_index);
@@ -121,6 +153,8 @@ class ScenarioRunner {
     }
     tokens.resize(tokens.size() + command.GetInteger("question", 0), 2 + question_index);
     header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
+    if (command.GetInteger("selects_passages", 0) != 0)
+      call.prompt_variants = ListPassageVariants(header.prompt_tokens_size());
     header.set_idempotency_key(command.GetText("key"));
     header.set_nonce(name);
     header.set_is_temporary(command.GetInteger("store", 1) == 0);
@@ -200,8 +234,6 @@ class ScenarioRunner {
     } else if (command.verb == "steal") {
       cluster_.GetNode(index).executor->SetStealTime(command.GetInteger("percent", 0),
                                                      command.GetNumber("share", 1));
-    } else if (command.verb == "sleep") {
-      ScheduleSleep(command, index);
     } else if (command.verb == "link") {
       const double rate = command.GetNumber("mbit", 900) * 1e6;
       cluster_.GetNetwork().SetLink(index,
@@ -214,6 +246,16 @@ class ScenarioRunner {
     }
   }
 
+  void SplitNetwork(const std::set<int>& side) {
+    for (const int index : side) {
+      for (int peer = 0; peer < cluster_.CountNodes(); ++peer) {
+        if (side.contains(peer)) continue;
+        cluster_.GetNetwork().Block(index, peer);
+        cluster_.GetNetwork().Block(peer, index);
+      }
+    }
+  }
+
   void ExitWhenIdle(int index) {
     environment_.Schedule(300ms, [=, this] {
       cluster_.GetNode(index).core->IsIdle() ? cluster_.Crash(index, /*is_silent=*/false)
@@ -221,31 +263,30 @@ class ScenarioRunner {
     });
   }
 
-  void ScheduleSleep(const Command& command, int first_index) {
-    for (int count = 0; count < command.GetInteger("count", 1); ++count) {
-      environment_.Schedule(
-          ConvertToDuration(count * command.GetNumber("interval_s", 5)), [=, this] {
-            std::vector<int> indexes = cluster_.ListRunningNodes();
-            std::erase_if(indexes, [&](int index) {
-              return index < first_index || !cluster_.GetNode(index).IsActive();
-            });
-            if (indexes.empty()) return;
-            const int index = environment_.DrawElement(indexes);
-            cluster_.Pause(index);
-            environment_.Schedule(ConvertToDuration(command.GetNumber("duration_s", 30)),
-                                  [=, this] { cluster_.Resume(index); });
-          });
-    }
+  void ScheduleSleep(const Command& command) {
+    const auto suspend_worker = [this, duration =
+                                           ConvertToDuration(command.GetNumber("duration_s", 30))] {
+      std::vector<SimulatedWorker*> workers;
+      for (SimulatedWorker& worker : cluster_.GetWorkers()) {
+        if (worker.IsActive()) workers.push_back(&worker);
+      }
+      if (workers.empty()) return;
+      SimulatedWorker* worker = environment_.DrawElement(workers);
+      worker->Suspend();
+      environment_.Schedule(duration, [worker] { worker->Resume(); });
+    };
+    for (int index = 0; index < command.GetInteger("count", 1); ++index)
+      environment_.Schedule(ConvertToDuration(index * command.GetNumber("interval_s", 5)),
+                            suspend_worker);
   }
 
   std::vector<std::string> FormatZones() const {
     std::map<std::string, std::string> members;
-    for (const int index : cluster_.ListRunningNodes()) {
-      const ClusterView& view = cluster_.GetNode(index).GetView();
-      const NodeTopology& topology = view.nodes.at(view.self).topology;
-      if (topology.source == ZoneSource::kUnknown) members["unknown"] += " " + view.self;
-      for (const Zone& zone : {topology.channel, topology.site})
-        members[zone.name] += " " + view.self;
+    for (const auto& [id, node] :
+         cluster_.GetNode(cluster_.ListRunningNodes().at(0)).core->GetComputeView().nodes) {
+      if (node.topology.source == ZoneSource::kUnknown) members["unknown"] += " " + id;
+      for (const Zone& zone : {node.topology.channel, node.topology.site})
+        members[zone.name] += " " + id;
     }
     std::vector<std::string> lines;
     for (const auto& [name, nodes] : members) {
@@ -306,16 +347,20 @@ class ScenarioRunner {
   ScriptedClients clients_{environment_, cluster_, trace_};
 };
 
-}  // namespace
-
-std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose) {
-  Environment environment(seed, is_verbose);
-  environment.SetLatencyInterval(1s);
-  std::optional<ScenarioRunner> runner;
+// The first command of the outermost script creates `runner`.
+std::string RunScript(const std::string& script, Environment& environment,
+                      std::optional<ScenarioRunner>& runner) {
+  TrialProcesses trials;
   std::istringstream lines(script);
   std::string result;
-  for (std::string line; std::getline(lines, line);) {
+  for (std::string line; !environment.GetViolation() && std::getline(lines, line);) {
     if (line.starts_with(' ')) continue;
+    if (line == "fork") {
+      std::string trial_script;
+      while (std::getline(lines, line) && line != "end") trial_script += line + "\n";
+      trials.StartTrial([&] { return RunScript(trial_script, environment, runner); });
+      continue;
+    }
     result += line + "\n";
     if (line.empty() || line.starts_with('#')) continue;
     environment.Log("{}", line);
@@ -329,10 +374,19 @@ std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbos
     } catch (const std::exception& exception) {
       environment.ReportViolation("exception", "{}", exception.what());
     }
-    if (environment.GetViolation())
-      return result + "  FAILED " + *environment.GetViolation() + "\n";
   }
+  if (!trials.WaitForTrials()) environment.ReportViolation("trial", "a forked trial has crashed");
+  if (environment.GetViolation()) result += "  FAILED " + *environment.GetViolation() + "\n";
   return result;
+}
+
+}  // namespace
+
+std::string RunScenario(const std::string& script, uint64_t seed, bool is_verbose) {
+  Environment environment(seed, is_verbose);
+  environment.SetLatencyInterval(1s);
+  std::optional<ScenarioRunner> runner;
+  return RunScript(script, environment, runner);
 }
 
 }  // namespace seqsplit::simulator

@@ -56,3 +56,49 @@ weights are not halved, so it is multiplied between two tiles.
 
 The first version added the row and column terms only where it wrote outputs, and so not to the gate's sums. The digest test showed it, because only the
 paths with unsigned codes have column terms.
+
+## Speed
+
+`executor_benchmark` with six slices of the 8B shape and random weights, on 8 threads of a Zen 3 virtual machine (`avx2`). The variants ran in turn, four times.
+The machine's int8 peak varied between 1.11 and 1.57 TOP/s. Medians and ranges, in ms:
+
+| Work | Release 0.2.4 | This code, 8 bits | 7 bits | Gain of 7 bits alone |
+|---|---|---|---|---|
+| 1,536 tokens, 6 layers | 2,438 (2,163 to 2,615) | 2,238 (2,083 to 2,305) | 1,932 (1,694 to 2,371) | 1.16 |
+| 12,000 tokens, 3 layers | 8,230 (7,469 to 8,962) | 7,619 (7,326 to 8,062) | 6,592 (6,025 to 8,484) | 1.16 |
+| The first 256 rows alone, 12 times | 388 (343 to 411) | 366 (334 to 405) | 369 (282 to 419) | None shown |
+| The same beside a stream | 409 (379 to 465) | 390 (366 to 432) | 394 (302 to 476) | None shown |
+
+One of the four pairs was 8% slower at 7 bits. The last two rows have 64 rows of 8 bits, and their quietest pair gained 1.2. The stream made about 9 steps a second in all three.
+The product alone, in the start-up measurement's alternating samples, gained 1.22 to 1.29.
+
+On 8 threads of Zen 5 there is only one pair for each path, with 1,536 tokens and 3 layers, from a host with seven runnable threads for each CPU:
+
+| Path | Prefill | The product alone, twice |
+|---|---|---|
+| `avx512-vnni` | 1.22 | 1.19, 1.04 |
+| `avx-vnni` | 1.25 | 0.97, 1.10 |
+| `avx2` | 1.49 | 1.23, 1.21 |
+
+A prefill cannot gain more than its product, so that column is mostly noise. The products agree with the prototype's beside a busy sibling: **a machine whose
+threads are SMT siblings can gain little from Winograd's product.** An interleaved decode step beside 7-bit rows is tested for its bits, and was not timed.
+
+The cost model takes 18% off the linear layers of a 7-bit row, on every node. A node that gains nothing is then up to about 15% slower than predicted,
+until its measured rate follows. Reporting each node's own ratio to the planner was not built.
+
+## Accuracy with compression
+
+The real 8B model in 32 slices, against exact attention at 8 bits. The two steps were measured on different sets of contracts.
+
+| Step | Tokens | Texts | Token agreement | KL | Lookups | Points lost (upper bound) |
+|---|---|---|---|---|---|---|
+| `clusters-20` | 5,632 | 6 | 97.7% (96.8 to 98.5) | 0.0095 | 288 | 0.3 (1.7) |
+| `clusters-20-7bit` | | 6 | 97.8% (96.7 to 98.9) | 0.0097 | 288 | -1.0 (0.6) |
+| `clusters-20` | 13,312 | 8 | 97.4% (97.0 to 97.7) | 0.0110 | 768 | 0.8 (2.0) |
+| `clusters-20-7bit` | | 6 | 97.2% (96.8 to 97.6) | 0.0112 | 576 | 0.3 (1.3) |
+
+The six texts start with the CUAD contracts of Bicycle Therapeutics, Corio, Impco, On2, Remark and Vertex Energy (operations); that of WPP continues the last.
+Eight were planned, and the count was cut to six for time before any result was known. A text of 13,312 tokens took 17 CPU-minutes.
+
+`retrieval-70-7bit`, `rows-3-7bit` and the selection steps' `seven_bit_score` were not measured, so selected passages keep 8 bits. The prototype's 98.0% at 1,500 tokens
+suggests that they pass. Measure them up to at least 3,328 tokens: a conversation that leaves a step's lengths is computed again.

@@ -55,6 +55,15 @@ rest once the answer has repaid that. No rule avoids a loss at every length; thi
 | From token 14 on | 1.09 | 1.37 | 1.33 | 1.68 | 2.18 |
 | From token 27 on (chosen) | 1.09 | 1.46 | 1.83 | 1.68 | 2.15 |
 
+## Measured
+
+[numerics.md](../docs/internals/numerics.md#speculation) has times through HTTP. On those answers from 1,500 tokens, the first candidate was correct for 74% of
+the drafted tokens, and on the whole contract for 59%.
+
+The gain over release 0.2.4 is **not measured**. That release refused a parameter of the tool in the same series. Two later pairs ran on a saturated
+host, where the baseline alone varied twofold: 6.1 against 11.7 tokens/s with drafting, and 8.9 against 5.8. The simulation above gives 1.66 times,
+and about 1.8 for two of its greedy answers, so the goal of 2.0 is probably missed until a verified row or a draft pass costs less.
+
 ## Wrong guesses
 
 - The first policy valued a draft pass as one more child for each node. It skipped the pass whenever lookup had a fair match, drafted 43% of the

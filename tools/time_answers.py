@@ -1,4 +1,4 @@
-"""Times complete answers on an idle cluster, by kind of request. See docs/performance.md."""
+"""Times complete answers on an idle cluster, by kind. See docs/internals/numerics.md."""
 
 import argparse
 import statistics

@@ -176,7 +176,25 @@ Status TransferToServiceUser(const NodeOptions& options) {
   return user == nullptr ? Status() : TransferDirectory(options.settings.data_directory, *user);
 }
 
+// A nice value counts only within a control group, and system.slice has the weight of user.slice.
+Status ConfigureServicePriority(const NodeOptions& options) {
+  const fs::path path = "/etc/systemd/system/seqsplit.service.d/worker.conf";
+  if (FindServiceUser(options) == nullptr) return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
+  std::error_code ignored;
+  if (!settings.IsWorker()) {
+    fs::remove(path, ignored);
+    return {};
+  }
+  SEQSPLIT_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, "[Service]\nSlice=-.slice\nCPUWeight=5\n"));
+  fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add,
+                  ignored);
+  return {};
+}
+
 Status FinishSetup(const NodeOptions& options) {
+  SEQSPLIT_RETURN_IF_ERROR(ConfigureServicePriority(options));
   SEQSPLIT_RETURN_IF_ERROR(TransferToServiceUser(options));
   if (const passwd* user = FindServiceUser(options);
       user != nullptr && !IsCacheInDataDirectory(options.settings)) {

@@ -12,6 +12,8 @@ namespace seqsplit {
 namespace {
 
 constexpr int kRoundTripSmoothingDivisor = 8;
+// A change of parent costs ten handshakes and the cache, and the members' link rates can oscillate.
+constexpr Duration kReselectionInterval = std::chrono::minutes(2);
 
 ParentSelector::Members TakeKnownMembers(MembershipSettings& settings) {
   ParentSelector::Members members;
@@ -152,7 +154,9 @@ void WorkerNodeCore::HandleHeartbeat(const wire::ParentHeartbeat& heartbeat) {
   if (follows_loss) ResetTransfers(parent_);
   selector_.RecordSuccess(parent_);
   if (NodeId selected = selector_.SelectParent(members_, session_.GetSelf().topology.site.name);
-      selected != parent_ && view_.IsReachable(selected) && IsIdle()) {
+      selected != parent_ && view_.IsReachable(selected) && IsIdle() &&
+      (core_.now >= reselection_time_ || !view_.AcceptsTasks(parent_))) {
+    reselection_time_ = core_.now + (reselection_time_ ? kReselectionInterval : Duration());
     return ChangeParent(std::move(selected));
   }
   if (!is_new_attachment) return;

@@ -62,6 +62,8 @@ class WorkerNodeCore {
   Instant attempt_time_;             // When `parent_` was selected.
   Instant timeout_time_;             // Of the attachment, or of the attempt to start one.
   Instant next_heartbeat_time_;
+  // Until then it keeps a parent that works. The first change, which is from the seed, is free.
+  std::optional<Instant> reselection_time_;
   wire::NodeReport sent_report_;
   Duration round_trip_time_{0};
   std::set<NodeId> unreachable_sources_;

@@ -93,6 +93,7 @@ LinkProber::Clock::duration LinkProber::GetCheckInterval() const {
 }
 
 asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
+  Clock::duration retry_delay = kCheckInterval;
   while (true) {
     const bool is_confirmed = co_await ObserveTraffic(direction);
     if (is_confirmed && !IsMeasurementDue(direction)) continue;
@@ -114,6 +115,10 @@ asio::awaitable<void> LinkProber::MonitorDirection(Direction& direction) {
     }
     co_await MeasureRate(direction, partners, verdict);
     budget_.ChargeMeasurement(ReadProbeClock() - start_time, ReadProbeClock());
+    if (direction.IsMeasured() || view_.nodes.at(view_.self).stores_records) continue;
+    // The first measurements of many worker nodes fail while they saturate their parent's link.
+    retry_delay = std::min<Clock::duration>(3 * retry_delay, kMaxMeasurementInterval);
+    co_await SleepFor(retry_delay);
   }
 }
 

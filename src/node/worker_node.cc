@@ -124,11 +124,14 @@ class WorkerNode {
       return !sources.contains(source);
     });
     std::vector<NodeId> peers = transport.ListConnectedPeers();
+    const bool has_new_parent = dialled_parent_ != parent;
     peers.push_back(std::exchange(dialled_parent_, parent));
     for (const NodeId& peer : peers) {
       if (peer != parent) transport.RemovePeer(peer);
     }
-    if (const auto member = core_.GetMembers().find(parent); member != core_.GetMembers().end())
+    // Each AddPeer ends the delay after a failed dial.
+    if (const auto member = core_.GetMembers().find(parent);
+        has_new_parent && member != core_.GetMembers().end())
       transport.AddPeer(parent, member->second.peer_address());
     if (core_.IsAttached()) transport.OpenDataChannels(parent);
 

@@ -1,7 +1,9 @@
 """Machines that only lend compute: their enrolment, their work and what they keep."""
 
+import contextlib
 import re
 import secrets
+import select
 import signal
 import socket
 from pathlib import Path
@@ -160,3 +162,23 @@ def test_printed_command_adds_a_worker(create_machine):
     run_seqsplit(*join, "--lend-only", *laptop.flags)
     laptop.start_node()
     wait_until(lambda: re.search("up +worker", run_seqsplit("status", *founder.config).stdout), 120)
+
+
+def test_worker_dials_a_failing_parent_at_a_limited_rate(start_cluster):
+    cluster = start_cluster(node_count=2)
+    laptop = start_worker(cluster, "laptop")
+    laptop.send_signal(signal.SIGSTOP)
+    with contextlib.ExitStack() as stack:
+        listeners = []
+        for node in cluster.nodes:
+            node.stop()
+            host, port = node.get_option("--peer-listen").split(":")
+            listeners.append(stack.enter_context(socket.create_server((host, int(port)))))
+        start_time, dial_count = time.monotonic(), 0
+        laptop.send_signal(signal.SIGCONT)
+        while dial_count == 0 or time.monotonic() < start_time + 2.5:
+            for listener in select.select(listeners, [], [], 0.1)[0]:
+                listener.accept()[0].close()
+                dial_count += 1
+    # A slow host only lowers the rate. One dial for each tick would be 50 a second.
+    assert dial_count < 15 * (time.monotonic() - start_time)

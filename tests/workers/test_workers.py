@@ -4,8 +4,10 @@ import contextlib
 import re
 import secrets
 import select
+import shutil
 import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -182,3 +184,27 @@ def test_worker_dials_a_failing_parent_at_a_limited_rate(start_cluster):
                 dial_count += 1
     # A slow host only lowers the rate. One dial for each tick would be 50 a second.
     assert dial_count < 15 * (time.monotonic() - start_time)
+
+
+def test_merge_restores_the_revocation_of_an_enrolment(start_cluster):
+    cluster = start_cluster(node_count=2)
+    enrolment_id = create_enrolment(cluster)["id"]
+
+    def restart_nodes(change_directory):
+        for node in cluster.nodes:
+            node.stop()
+        for node in cluster.nodes:
+            change_directory(Path(node.data_dir))
+            cluster.start_node(node, wait_until_ready=False)
+        wait_until(lambda: all(node.is_ready() for node in cluster.nodes), 120)
+
+    def switch_to_copy(path):
+        path.rename(path.with_suffix(".later"))
+        path.with_suffix(".copy").rename(path)
+
+    restart_nodes(lambda path: shutil.copytree(path, path.with_suffix(".copy")))
+    cluster.run_command("workers", "revoke", enrolment_id)
+    restart_nodes(switch_to_copy)
+    assert enrolment_id in cluster.run_command("workers", "list").stdout
+    cluster.run_command("merge", *(f"{node.data_dir}.later" for node in cluster.nodes))
+    assert enrolment_id not in cluster.run_command("workers", "list").stdout

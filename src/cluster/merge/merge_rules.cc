@@ -8,8 +8,9 @@ namespace seqsplit {
 namespace {
 
 constexpr std::array kMergedKeyPrefixes = {
-    kRestoreKeyPrefix, "api_key/",     "revoked_key/",   "current_key/", "setting/",
-    "measured_table/", "calibration/", "routing_probe/", "predecessor/", "worker_restriction/"};
+    kRestoreKeyPrefix,  "api_key/",     "revoked_key/",   "current_key/", "setting/",
+    "measured_table/",  "calibration/", "routing_probe/", "predecessor/", "worker_restriction/",
+    "worker_exclusion/"};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;
@@ -20,6 +21,8 @@ int64_t ParseLeadingInteger(std::string_view text) {
 bool IsMerged(const Catalog& catalog, const wire::CatalogEntry& entry) {
   switch (entry.kind()) {
     case wire::CatalogEntry::REGISTRY:
+      // An enrolment is a secret of its own cluster, so only its revocation is merged.
+      if (entry.key().starts_with("enrolment/")) return entry.is_tombstone();
       return std::ranges::any_of(
           kMergedKeyPrefixes, [&](const char* prefix) { return entry.key().starts_with(prefix); });
     case wire::CatalogEntry::CANCELLATION:

@@ -30,3 +30,10 @@ A worker erases everything when it loses its parent. That replaces the lease: no
 - One audit sample for each parent seemed enough. With two workers of one parent in the same plan, only the first was sampled, and the
   faulty one also corrupted the next answer. A parent now keeps a sample for each of up to eight workers.
 - The transport learned of enrolments every 200 ms. A worker that started within that time was rejected, and retried after 2 s. It now learns at each change of the registry.
+- Three runs with 250 workers never formed. In two, most workers got no answer from their seed. In the other they changed parents 1,300 times.
+  Between the runs, workers got a random back-off, data channels only once attached, a back-off for failed first probes, and a limit on
+  changes of parent. An independent test then showed that each tick cancelled the delay between dials: 45 handshakes a second from a revoked worker.
+  The [fourth run](../docs/internals/worker-nodes.md#measurements) had that fix, and also gave the storage nodes their own cores instead of
+  nice 11 on an overloaded host. So the gain of each change alone is unknown.
+- An erasure first stopped the worker's running jobs on the same document, which a storage node lets finish. It now awaits their end.
+- A redacted assignment first had all block keys, with which a worker could have named the spans of later slices.

@@ -228,6 +228,10 @@ Result<std::string> ReadCurrentSecret(const NodeSettings& settings) {
 
 Status PrintJoinCommand(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
+  if (settings.IsWorker()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this machine is a worker; run the command on a storage node");
+  }
   SEQSPLIT_ASSIGN_OR_RETURN(std::string secret, ReadCurrentSecret(settings));
   fmt::print("seqsplit join {} {}\n", FormatHostPort(settings.peer_address),
              CLI::detail::add_quotes_if_needed(secret));

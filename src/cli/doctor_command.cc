@@ -83,7 +83,7 @@ void CheckFileMode(Report& report, const fs::path& path, const fs::path& data_di
                                        : fmt::format("`chmod go= {}`", path.string())));
 }
 
-// Returns the node's ID, unless its configuration is invalid.
+// Returns the node's ID, unless it is a worker or its configuration is invalid.
 std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config_file) {
   const Result<NodeOptions> options = ReadNodeOptions(config_file);
   const Result<NodeSettings> settings =
@@ -101,6 +101,7 @@ std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config
   Report::RecommendCheck(
       free_bytes >= kMinFreeDiskBytes, "free disk space",
       fmt::format("only {} MB; a node with a full disk stores no records", free_bytes / 1'000'000));
+  if (settings->IsWorker()) return std::nullopt;
   Report::RecommendCheck(
       !IsCertificateDue(*settings), "HTTPS certificate",
       "it is missing, not yet valid, expires soon or lacks this machine's address. It is renewed "

@@ -16,7 +16,7 @@ template <typename Compute>
 std::vector<float> ComputeWithEveryKernel(const Compute& compute) {
   return ComputeOnEveryInstructionSet([&] {
     ForceSevenBitKernel(0);
-    const std::vector<float> expected = compute();
+    std::vector<float> expected = compute();
     for (int index = 1; index < std::ssize(ListSevenBitKernels()); ++index) {
       ForceSevenBitKernel(index);
       EXPECT_EQ(GetBitPatterns(compute()), GetBitPatterns(expected))

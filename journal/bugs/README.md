@@ -382,3 +382,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Copies that no peer can date hid a loss and undid revocations](copies-that-no-peer-can-date.md)
 - [On saturated CPUs, healthy nodes declared each other unreachable](event-loop-waited-for-other-threads.md)
 - [A standby waited forever for a span that its source had only in part](partial-span-at-the-source.md)
+- [A restricted person's context reached a worker through their group](restricted-context-reached-a-worker.md)

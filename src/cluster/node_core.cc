@@ -18,6 +18,12 @@
 #include "cluster/worker_nodes/worker_relay.h"
 
 namespace seqsplit {
+namespace {
+
+// Precedes the cache scope of a person whom an admin keeps off workers.
+constexpr std::string_view kRestrictedScopePrefix = "restricted/";
+
+}  // namespace
 
 struct NodeCore::Components {
   Components(CoreSettings settings, StoreSnapshot snapshot, Instant now)
@@ -60,7 +66,8 @@ struct NodeCore::Components {
     };
     session.may_use_workers = [this](const wire::ResponseHeader& header) {
       return !worker_restrictions.contains(header.principal()) &&
-             !worker_restrictions.contains(header.cache_scope());
+             !worker_restrictions.contains(header.cache_scope()) &&
+             !header.cache_scope().starts_with(kRestrictedScopePrefix);
     };
     is_model_replaced = std::move(settings.is_model_replaced);
     ApplySettings(std::move(settings.initial_registry_entries));
@@ -133,24 +140,37 @@ struct NodeCore::Components {
     worker.HandleConnectionReset(reset.peer);
   }
 
+  // A task that uses the first blocks of a span receives all of it. So a restricted `principal`
+  // must share no span with a member of their group whose requests run on workers.
+  void SeparateRestrictedScope(const std::string& principal, std::string& cache_scope) const {
+    if (!cache_scope.empty() && worker_restrictions.contains(principal))
+      cache_scope.insert(0, kRestrictedScopePrefix);
+  }
+
   void HandleInput(CallStarted started) {
     const CallId call_id = started.call_id;
-    std::visit(
-        Overloaded{
-            [&](GenerateCall& call) { gateway.HandleGenerateCall(call_id, std::move(call)); },
-            [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
-            [&](PrefillCall& call) { gateway.HandlePrefillCall(call_id, call); },
-            [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
-            [&](ReadStatusCall& call) {
-              core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
-            },
-            [&](ReadRegistryCall& call) {
-              if (call.requires_lease) return replication.HandleCall(call_id, call);
-              core.outbox.client_events.emplace_back(
-                  call_id, RegistryRead{replication.ListRegistryEntries(call.key_prefix)});
-            },
-            [&](auto&) { replication.HandleCall(call_id, started.call); }},
-        started.call);
+    std::visit(Overloaded{[&](GenerateCall& call) {
+                            SeparateRestrictedScope(call.header.principal(),
+                                                    *call.header.mutable_cache_scope());
+                            gateway.HandleGenerateCall(call_id, std::move(call));
+                          },
+                          [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
+                          [&](PrefillCall& call) {
+                            SeparateRestrictedScope(call.principal, call.cache_scope);
+                            gateway.HandlePrefillCall(call_id, call);
+                          },
+                          [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
+                          [&](ReadStatusCall& call) {
+                            core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
+                          },
+                          [&](ReadRegistryCall& call) {
+                            if (call.requires_lease) return replication.HandleCall(call_id, call);
+                            core.outbox.client_events.emplace_back(
+                                call_id,
+                                RegistryRead{replication.ListRegistryEntries(call.key_prefix)});
+                          },
+                          [&](auto&) { replication.HandleCall(call_id, started.call); }},
+               started.call);
   }
 
   void HandleInput(CallClosed closed) {
@@ -193,8 +213,12 @@ struct NodeCore::Components {
   void ApplyErasures(bool has_new_deletion) {
     const std::vector<wire::ContextErasure> erasures = replication.TakeNewErasures();
     core.outbox.purged_principals = replication.TakeNewPurges();
-    for (const wire::ContextErasure& erasure : erasures)
-      core.outbox.erased_scopes.push_back({erasure.principal(), erasure.cache_scope()});
+    for (const wire::ContextErasure& erasure : erasures) {
+      // Embeddings never reach a worker, so their scope has no prefix.
+      std::string scope = erasure.cache_scope();
+      if (scope.starts_with(kRestrictedScopePrefix)) scope.erase(0, kRestrictedScopePrefix.size());
+      core.outbox.erased_scopes.push_back({erasure.principal(), std::move(scope)});
+    }
     if (has_new_deletion || !erasures.empty() || !core.outbox.purged_principals.empty()) {
       worker.ApplyErasures(erasures);
       relay.ApplyErasures(erasures);

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from api_support import create_key
+from api_support import CHAT_PATH, build_chat_body, create_key
 from local_cluster import run_seqsplit, wait_until
 from machine import parse_join_arguments
 from worker_support import (
@@ -88,6 +88,32 @@ def test_restricted_person_and_group_get_no_worker(small_cluster):
         wait_until(is_answered, 120)
     error = cluster.run_command("workers", "restrict", "--group", "partner", check=False).stderr
     assert "Nobody is in this group" in error
+
+
+@pytest.mark.parametrize("path", [CHAT_PATH, "/v1/prefill"])
+def test_restricted_person_shares_no_context_with_an_unrestricted_one(start_cluster, path):
+    """A worker that reuses the first blocks of a span receives the whole span."""
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    author, restricted_colleague, unrestricted_colleague = (
+        node.request_json("/v1/admin/keys", {"name": name, "group": "partners"})
+        for name in ("Ada", "Bob", "Cy")
+    )
+    for key in (author, restricted_colleague):
+        cluster.run_command("workers", "restrict", key["id"])
+    shared_text = "instructions " * 50
+
+    def count_cached_tokens(key):
+        body = build_chat_body(shared_text + key["id"])
+        usage = node.request_json(CHAT_PATH, body, api_key=key["api_key"])["usage"]
+        return usage["prompt_tokens_details"]["cached_tokens"]
+
+    body = build_chat_body(shared_text + "confidential " * 10)
+    if path != CHAT_PATH:
+        body = {"messages": body["messages"]}
+    node.request_json(path, body, api_key=author["api_key"])
+    wait_until(lambda: count_cached_tokens(restricted_colleague))
+    assert count_cached_tokens(unrestricted_colleague) == 0
 
 
 def test_enrolment_expires_and_is_revoked_without_a_new_secret(start_cluster):

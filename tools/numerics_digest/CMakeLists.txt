@@ -12,7 +12,7 @@ set(source_root ${PROJECT_SOURCE_DIR}/src)
 get_target_property(sources seqsplit_kernels SOURCES)
 foreach(stem
         engine/attention_batch engine/block_codec engine/context_chunks engine/forward_pass
-        engine/row_clusters
+        engine/row_clusters engine/block_arena engine/encoded_context engine/token_tree
         engine/gaussian_quantizer engine/kv_cache engine/layer_operations engine/memory_pools
         engine/plan_runner engine/runtime engine/sampling engine/slab_memory model/tensor
         engine/feed_forward engine/per_layer_input model/weight_checksums

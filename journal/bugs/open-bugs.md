@@ -1,6 +1,6 @@
 # Why the known issues are open
 
-Each has an expected failure in `tests/test_known_*.py`, unless its row says otherwise.
+Each has an expected failure in `tests/known_bugs/`, unless its row says otherwise.
 
 | Issue | Why |
 |---|---|
@@ -10,7 +10,6 @@ Each has an expected failure in `tests/test_known_*.py`, unless its row says oth
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
 | An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
-| A repeated key during a late handover | The key's votes are on the removed nodes. The Python client sends a key with every request, so refusing unknown keys would stop the service until an admin acts |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A blur or pattern in a scan's own pixels or 1-bit masks | Only a new OCR of every scan would show it ([picture-over-a-scan.md](picture-over-a-scan.md)) |

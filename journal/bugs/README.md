@@ -383,3 +383,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [On saturated CPUs, healthy nodes declared each other unreachable](event-loop-waited-for-other-threads.md)
 - [A standby waited forever for a span that its source had only in part](partial-span-at-the-source.md)
 - [A restricted person's context reached a worker through their group](restricted-context-reached-a-worker.md)
+- [A worker with a memory error failed every task](worker-kept-a-memory-error.md)

@@ -19,6 +19,7 @@
 #include "node/host/host_monitor.h"
 #include "node/host/power_supply.h"
 #include "node/input_queue.h"
+#include "node/models/weight_monitor.h"
 #include "node/peers/zone_surveyor.h"
 
 namespace seqsplit {
@@ -57,7 +58,7 @@ class WorkerNode {
     asio::signal_set signals(event_loop_, SIGINT, SIGTERM);
     if (!IsSignalIgnored(SIGHUP)) signals.add(SIGHUP);
     SpawnCoroutine(event_loop_.get_executor(), HandleSignals(signals));
-    SpawnCoroutine(event_loop_.get_executor(), RunTicks());
+    SpawnCoroutine(event_loop_.get_executor(), RunTicks(assets.model->weights));
     event_loop_.run();
     return outcome_;
   }
@@ -104,10 +105,10 @@ class WorkerNode {
     if (event == PeerEvent::kSourceUnreachable) core_.MarkSourceUnreachable(peer);
   }
 
-  asio::awaitable<void> RunTicks() {
+  asio::awaitable<void> RunTicks(const ModelWeights& weights) {
     asio::steady_timer timer(event_loop_);
     while (true) {
-      UpdateDrain();
+      UpdateDrain(weights);
       ApplyInput(Tick{});
       UpdateConnections();
       is_idle_ = core_.IsIdle();
@@ -160,11 +161,17 @@ class WorkerNode {
     });
   }
 
-  void UpdateDrain() {
+  void UpdateDrain(const ModelWeights& weights) {
     const Instant now = ReadBootClock();
     if (!core_.HasOtherModelThanParent()) model_match_time_ = now;
     if (now - model_match_time_ > kModelChangeDelay && !exit_start_time_) {
       spdlog::info("restarting, because node {} runs another model", core_.GetParent());
+      outcome_ = NodeExit::kRestartNeeded;
+      exit_start_time_ = now;
+    }
+    const ClusterView& view = core_.GetView();
+    if (!exit_start_time_ && weight_monitor_.ShouldReloadWeights(
+                                 weights, executor_->GetMemoryStatus(), view.nodes.at(view.self))) {
       outcome_ = NodeExit::kRestartNeeded;
       exit_start_time_ = now;
     }
@@ -201,6 +208,7 @@ class WorkerNode {
   std::atomic<bool> is_idle_ = true;
   std::atomic<bool> is_on_battery_ = IsOnBattery();
   bool is_draining_ = false;
+  WeightMonitor weight_monitor_;
   Instant model_match_time_;
   Instant busy_time_;
   std::optional<Instant> exit_start_time_;

@@ -11,6 +11,7 @@ import pytest
 import xxhash
 from local_cluster import wait_until
 from tiny_checkpoints import build_model, save_checkpoint
+from worker_support import start_worker
 
 CACHE_MARKER = b"seqsplit weights 1\n"
 CACHE_CHUNK_BYTE_COUNT = 2 << 20
@@ -104,6 +105,29 @@ def test_weight_flipped_in_memory_moves_the_stream_and_reloads_the_node(
     wait_for_repair(cluster, "loads the model again")
     cluster.verify_response(chunks[-1]["id"])
     verify_answer_of_each_node(cluster, cluster.nodes)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="root owns a node's files in /proc")
+def test_weight_flipped_in_memory_reloads_a_worker(start_model_cluster, tmp_path):
+    cluster = start_model_cluster(2)
+    for node in cluster.nodes:  # Only the worker has the memory for the prompt.
+        node.stop()
+        node.command[node.command.index("--memory-budget-mb") + 1] = 4
+        cluster.start_node(node)
+    worker = start_worker(cluster, "laptop", "--memory-budget-mb", 512, "--model", cluster.model)
+    _, weights = read_cached_weights(tmp_path / "cache")
+    pattern = bytes(weights[WEIGHT_OFFSET:][:32])
+    with open(f"/proc/{worker.pid}/mem", "r+b", buffering=0) as memory:
+        for address in find_addresses(worker.pid, pattern):
+            os.pwrite(memory.fileno(), bytes([pattern[0] ^ 0x40]), address)
+
+    def request_response_id():
+        body = {"prompt": list(range(3, 73)) * 100, "max_tokens": 4}
+        with cluster.nodes[0].open_url("/v1/completions", body) as response:
+            return json.load(response).get("id")
+
+    cluster.verify_response(wait_until(request_response_id, 90))
+    assert re.search(r"\[laptop\].* loads the model again", cluster.log_path.read_text())
 
 
 def test_bit_planted_in_the_cache_is_converted_again_before_the_node_serves(

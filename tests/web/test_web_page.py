@@ -213,7 +213,8 @@ def test_wrong_key_is_refused_and_a_revoked_key_signs_out(cluster, page):
     page.ask_question("Rent?")
     page.wait_for_answers(1)
     cluster.nodes[0].request_json(f"/v1/admin/keys/{key['id']}", method="DELETE")
-    page.browser.execute_script("document.getElementById('new-conversation').click()")
+    # A pending refresh of the history can have started the sign-out, which removes the button.
+    page.browser.execute_script("document.getElementById('new-conversation')?.click()")
     page.wait_for_text("#sign-in-notices", "was revoked")
     assert page.browser.execute_script("return sessionStorage.length + localStorage.length") == 0
 

@@ -69,6 +69,7 @@ async function signIn(apiKey, storage) {
   getElement("app").hidden = false;
   showHandoverNotice(account);
   historyList = new HistoryList(client, confirmDeletion);
+  getElement("new-conversation").onclick = showNewConversation;
   window.onhashchange = showView;
   window.onbeforeunload = (event) => {
     if (conversation?.hasUnstoredInput()) event.preventDefault();
@@ -186,7 +187,6 @@ getElement("sign-out").onclick = () => {
   localStorage.removeItem(KEY_STORAGE_NAME);
   signOut();
 };
-getElement("new-conversation").onclick = showNewConversation;
 
 // A file dropped anywhere is attached. The browser would otherwise leave the page to open it.
 for (const type of ["dragover", "dragleave", "drop"]) {

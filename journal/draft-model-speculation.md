@@ -57,12 +57,67 @@ rest once the answer has repaid that. No rule avoids a loss at every length; thi
 
 ## Measured
 
-[numerics.md](../docs/internals/numerics.md#speculation) has times through HTTP. On those answers from 1,500 tokens, the first candidate was correct for 74% of
-the drafted tokens, and on the whole contract for 59%.
+### Against release 0.2.4
 
-The gain over release 0.2.4 is **not measured**. That release refused a parameter of the tool in the same series. Two later pairs ran on a saturated
-host, where the baseline alone varied twofold: 6.1 against 11.7 tokens/s with drafting, and 8.9 against 5.8. The simulation above gives 1.66 times,
-and about 1.8 for two of its greedy answers, so the goal of 2.0 is probably missed until a verified row or a draft pass costs less.
+Release 0.2.4 (da87c7f) and 20e63a9d ran alternately, three times each, without a warm-up, on an otherwise idle 32-core AMD EPYC host with AVX2 only.
+[numerics.md](../docs/internals/numerics.md#speculation) has the command. Each pair of runs has other contracts, so each answer was timed once in
+each version, and a range mixes the text's effect with noise. Each cell gives 0.2.4 first.
+
+| Request | Pair | Tokens | First token, s | Complete, s | Tokens/s | Ratio |
+|---|---|---|---|---|---|---|
+| Clause | 0 | 141 | 9.72, 10.30 | 19.82, 18.23 | 13.9, 17.6 | 1.27 |
+| | 1 | 160 | 10.95, 11.69 | 24.56, 21.09 | 11.7, 16.9 | 1.45 |
+| | 2 | 141 | 9.73, 9.69 | 22.31, 17.10 | 11.1, 18.9 | 1.70 |
+| Summary | 0 | 160 | 10.63, 10.30 | 26.88, 20.14 | 9.8, 16.1 | 1.65 |
+| | 1 | 160 | 10.77, 10.11 | 27.44, 18.19 | 9.5, 19.7 | 2.06 |
+| | 2 | 160 | 9.29, 8.85 | 22.11, 17.12 | 12.4, 19.2 | 1.55 |
+| Table | 0 | 160 | 9.89, 9.61 | 22.91, 18.72 | 12.2, 17.4 | 1.43 |
+| | 1 | 160 | 10.71, 10.19 | 22.47, 18.88 | 13.5, 18.3 | 1.35 |
+| | 2 | 160 | 10.14, 9.68 | 21.99, 17.60 | 13.4, 20.1 | 1.50 |
+| Draft | 0 | 160 | 10.57, 9.61 | 22.10, 15.38 | 13.8, 27.6 | 2.00 |
+| | 1 | 160 | 10.28, 10.59 | 28.42, 19.65 | 8.8, 17.5 | 2.00 |
+| | 2 | 160 | 10.15, 10.35 | 20.84, 16.60 | 14.9, 25.5 | 1.71 |
+| All twelve | | 157 | 10.2, 10.1 | 23.5, 18.2 | 11.8, 19.1 | **1.63** |
+| Eight at once on two nodes | 0 | 100 | 12.78, 14.13 | 31.26, 33.36 | 5.4, 5.1 | 0.96 |
+| | 1 | 100 | 14.23, 13.51 | 31.87, 28.88 | 5.6, 6.4 | 1.15 |
+| | 2 | 100 | 11.48, 13.19 | 29.57, 33.10 | 5.5, 5.0 | 0.91 |
+
+The simulation predicted 1.66. The goal of 2.0 is **missed** until a verified row or a draft pass costs less.
+
+Eight requests at once gain nothing, and two of the three pairs are slower. The cause was not examined, and the sessions' distribution over the nodes
+was not recorded. Possible causes are that drafting pauses beside a prefill, and that four streams leave AVX2 few cheap rows.
+
+### The draft model by itself
+
+The two commits differ in more than drafting, so each run of 20e63a9d repeated one request on a new cluster with `--draft-model none`.
+
+| Request | Tokens/s of 0.2.4 | Without the draft model | With it | Its own gain |
+|---|---|---|---|---|
+| Summary, pair 0 | 9.8 | 9.8 | 16.1 | 1.65 |
+| Table, pair 1 | 13.5 | 18.0 | 18.3 | 1.01 |
+| Draft, pair 2 | 14.9 | 14.8 | 25.5 | 1.72 |
+
+In two requests the draft model is the whole gain. The table was as fast without it, which is unexplained: it may be noise, or another text, since the
+answers were not compared. In the three runs, the first node's first candidate was correct for 86 of 110, 490 of 652 and 99 of 147 drafted tokens.
+
+Not measured: AVX-512, sampling at a temperature, and the gain on whole contracts and on short answers.
+
+### Earlier attempts
+
+The first series had no baseline, because 0.2.4 refused a parameter of the tool. It ran on four nodes of 8 threads with AVX2 only, with answers cut at 256 tokens.
+The first candidate was correct for 74% of the drafted tokens after 1,500 tokens, and for 59% on the whole contract.
+
+| Request | Answers | Mean tokens | First token | Complete answer | Tokens/s |
+|---|---|---|---|---|---|
+| A clause, from 1,500 tokens | 2 | 199 | 7.5 s | 19.3 s | 13.2, 19.7 |
+| A summary of them | 2 | 256 | 7.4 s | 22.7 s | 15.8, 17.6 |
+| A table | 2 | 256 | 7.4 s | 21.7 s | 17.2, 18.6 |
+| A draft | 2 | 256 | 7.2 s | 21.0 s | 22.1, 15.8 |
+| A short answer | 2 | 47 | 7.4 s | 11.1 s | 14.6, 10.2 |
+| A summary of 12,000 tokens | 1 | 256 | 58 s | 87 s | 8.8 |
+| Eight requests at once on two nodes, cut at 200 tokens | 8 | 191 | 11.2 s | 36.8 s | 7.4 |
+
+Two pairs then ran on a saturated host, where the baseline alone varied twofold: 6.1 against 11.7 tokens/s with drafting, and 8.9 against 5.8.
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-"""Marks the tests of the known issues in README.md."""
+"""Marks the tests of the issues in docs/known-issues.md."""
 
 import subprocess
 

@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern the contents of answers."""
+"""The issues in docs/known-issues.md that concern the contents of answers."""
 
 import random
 

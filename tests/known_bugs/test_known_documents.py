@@ -1,4 +1,4 @@
-"""The known issues in README.md that give the model a wrong text."""
+"""The issues in docs/known-issues.md that give the model a wrong text."""
 
 import pytest
 from document_support import (

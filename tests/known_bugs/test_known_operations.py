@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern membership."""
+"""The issues in docs/known-issues.md that concern membership."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern lists, deletions and absent machines."""
+"""The issues in docs/known-issues.md that concern lists, deletions and absent machines."""
 
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 

@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern keys and erasure."""
+"""The issues in docs/known-issues.md that concern keys and erasure."""
 
 from api.test_stated_limits import get_key_status, roll_back_revocation
 from known_issues import check_known_issue, mark_known_issue

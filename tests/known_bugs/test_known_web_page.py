@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern the web page."""
+"""The issues in docs/known-issues.md that concern the web page."""
 
 from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until

@@ -2,7 +2,8 @@ find_package(prometheus-cpp REQUIRED)
 seqsplit_add_module(api WITH_SUBDIRECTORIES
                     DEPENDS seqsplit_base seqsplit_citations seqsplit_cluster seqsplit_documents
                             seqsplit_plan seqsplit_selection seqsplit_grammar seqsplit_tokenizer
-                            seqsplit_http_client Boost::headers nlohmann_json::nlohmann_json
+                            seqsplit_http_client seqsplit_library
+                            Boost::headers nlohmann_json::nlohmann_json
                             OpenSSL::SSL prometheus-cpp::core spdlog::spdlog)
 # g++ 12 reports a false positive for the frame allocator of Asio's coroutines.
 target_compile_options(seqsplit_api PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-mismatched-new-delete>)

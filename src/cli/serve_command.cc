@@ -106,6 +106,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   http.context_token_limit = node->GetModel().config.shape.max_position_count;
   http.metrics_registry = node->GetMetricsRegistry();
   http.selection = node->GetSelection();
+  http.library = node->GetLibrary();
   http.admin_routes = BuildAdminRoutes(*node);
   http.list_cluster_secrets = [&] {
     return BuildPeerTrust(settings.secret, node->GetState()).secrets;

@@ -68,6 +68,13 @@ struct PrefillCall {
   std::string principal;
   std::string cache_scope;                  // As in ResponseHeader.
   std::vector<TokenRange> document_ranges;  // As in GenerateCall.
+  std::vector<std::string> context_tags;    // As in ResponseHeader.
+};
+
+// Creates a record without tokens, for a part of a file. Event: ChangeApplied, once two machines
+// have synced it.
+struct StoreBlobCall {
+  SharedHeader header;  // Its principal is a result of GetBlobPrincipal.
 };
 
 // Event: RecordRead.
@@ -137,6 +144,9 @@ struct RegistryChange {
   bool is_ordered = false;
   // Removes a storage node at once, even if it can hold the last copy of a record.
   bool accepts_record_loss = false;
+  std::vector<DeleteCall> conversation_deletions;  // Each has a `conversation`.
+  // Every node erases the cached contexts with one of these ResponseHeader::context_tags.
+  std::vector<std::string> erased_context_tags;
 };
 
 // Begins the kUnavailable message of a removal that succeeds if it is repeated for long enough.
@@ -201,7 +211,7 @@ struct MergeCall {
 using ClientCall = std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall,
                                 DeleteCall, ListRecordsCall, WriteRegistryCall, ChangeRegistryCall,
                                 ReadRegistryCall, ReadStatusCall, PauseFlexCall, RetainRecordCall,
-                                AcceptRecordLossCall, MergeCall, ExportCall>;
+                                AcceptRecordLossCall, MergeCall, ExportCall, StoreBlobCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 
@@ -271,6 +281,7 @@ struct BatchMerged {
 
 struct RegistryRead {
   RegistryEntries entries;
+  int64_t cluster_time_ms = 0;  // Set for a call with requires_lease and no requires_confirmation.
 };
 
 struct StatusRead {

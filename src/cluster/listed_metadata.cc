@@ -61,7 +61,7 @@ ListedMetadata ParseListedMetadata(const std::string& api_metadata) {
   const auto is_listed = [](int depth, json::parse_event_t event, const json& key) {
     return depth != 1 || event != json::parse_event_t::key || key == "model" || key == "metadata" ||
            key == "prompt_time" || key == "rotation_count" || key == "earlier_turns" ||
-           key == "first_readable_rotation";
+           key == "first_readable_rotation" || key == "author_id";
   };
   json listed = json::parse(api_metadata, is_listed, /*allow_exceptions=*/false);
   if (!listed.is_object()) return {};

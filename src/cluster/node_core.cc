@@ -271,8 +271,8 @@ struct NodeCore::Components {
     for (const auto& [key, value] : replication.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
       membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
     directory.CopyMembers();
-    worker_restrictions = ListActiveEntries(
-        replication.ListRegistryEntries(std::string(kWorkerRestrictionKeyPrefix)));
+    worker_restrictions =
+        ListRestrictedScopes(std::bind_front(&Replication::ListRegistryEntries, &replication));
     relay.SetExclusions(
         ListActiveEntries(replication.ListRegistryEntries(std::string(kWorkerExclusionKeyPrefix))));
   }
@@ -325,7 +325,7 @@ struct NodeCore::Components {
   Worker worker;
   Gateway gateway;
   WorkerRelay relay;
-  std::map<std::string, std::string> worker_restrictions;
+  std::set<std::string> worker_restrictions;
   std::shared_ptr<const ClusterSettings> cluster_settings;
   std::function<bool(const RegistryReader&)> is_model_replaced;
   RegistryEntries applied_setting_entries;

@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
+#include "base/wall_clock.h"
 #include "cluster/predecessors.h"
 #include "cluster/worker_nodes/worker_registry.h"
 #include "node/administration.h"
@@ -22,11 +23,6 @@ constexpr Duration kCutOffTimeout = std::chrono::milliseconds(500);
 // A removed machine can claim to be a successor, so that stops only a node without a majority.
 constexpr Duration kSuccessorClaimTimeout = std::chrono::seconds(10);
 
-int64_t ReadUnixMilliseconds() {
-  const auto time = std::chrono::system_clock::now().time_since_epoch();
-  return duration_cast<std::chrono::milliseconds>(time).count();
-}
-
 }  // namespace
 
 CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
@@ -37,7 +33,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
             ReadBootClock()),
       last_lease_time_(ReadBootClock()),
       calls_([this](CoreInput input) { PostInput(std::move(input)); }),
-      store_(std::move(store),
+      store_(std::move(store), dependencies_.settings.data_directory,
              [this](std::vector<StoreEvent> events) {
                for (StoreEvent& event : events) PostInput(std::move(event));
              }),
@@ -60,7 +56,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
 }
 
 void CoreDriver::ApplyInput(CoreInput input) {
-  Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadUnixMilliseconds());
+  Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadWallClockMs());
   if (core_.GetMembership().GetMemberListHash() != member_list_hash_ ||
       core_.GetRegistryRevision() != registry_revision_ || core_.HasLease() != trust_.has_lease) {
     SynchronizeMembers();
@@ -132,8 +128,7 @@ void CoreDriver::SynchronizeMembers() {
   trust.activated_protocol_version = ReadActivatedProtocolVersion(core_);
   for (const auto& [id, enrolment] :
        ParseEnrolments(core_.ListRegistryEntries(std::string(kEnrolmentKeyPrefix)))) {
-    if (enrolment.expiry_unix_ms() > ReadUnixMilliseconds())
-      trust.enrolment_keys[id] = enrolment.key();
+    if (enrolment.expiry_unix_ms() > ReadWallClockMs()) trust.enrolment_keys[id] = enrolment.key();
   }
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {

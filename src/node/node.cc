@@ -12,6 +12,7 @@
 #include "base/request_memory.h"
 #include "base/signals.h"
 #include "cluster/worker_nodes/worker_registry.h"
+#include "library/library.h"
 #include "node/administration.h"
 #include "node/calibration/calibration_document_expiry.h"
 #include "node/calibration/probe_calibration.h"
@@ -80,6 +81,7 @@ class RunningNode final : public Node {
   explicit RunningNode(NodeSettings settings) : settings_(std::move(settings)) {}
   ~RunningNode() override {
     if (selection_) selection_->StopLoading();
+    if (library_) library_->StopCalls();
   }
 
   Status Initialize() {
@@ -146,6 +148,7 @@ class RunningNode final : public Node {
     draft_model_.emplace(event_loop_, *network_, settings_, memory_budget.session_bytes);
     draft_allocator_.emplace(GetModel());
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
+    library_ = std::make_shared<Library>(GetService(), settings_.node_id);
     model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
     probe_calibration_.emplace(GetModel(), driver_->GetCore(), GetService());
@@ -233,6 +236,7 @@ class RunningNode final : public Node {
   ClusterService& GetService() override { return driver_->GetCallTable(); }
   const Model& GetModel() const override { return *assets_.model; }
   std::shared_ptr<SelectionService> GetSelection() const override { return selection_; }
+  std::shared_ptr<Library> GetLibrary() const override { return library_; }
   std::string GetModelName() const override { return assets_.located_model.identity.name(); }
   wire::NodeState GetState() const override { return state_file_->GetState(); }
   std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const override {
@@ -537,6 +541,7 @@ class RunningNode final : public Node {
   asio::io_context event_loop_{1};
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<CoreDriver> driver_;
+  std::shared_ptr<Library> library_;
   std::unique_ptr<LinkProber> prober_;
   std::unique_ptr<ZoneSurveyor> surveyor_;
   std::unique_ptr<ModelTaskExchange> model_tasks_;

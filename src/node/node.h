@@ -16,6 +16,7 @@ class Registry;
 
 namespace seqsplit {
 
+class Library;
 class SelectionService;
 
 enum class NodeExit : uint8_t {
@@ -40,6 +41,7 @@ class Node {
   virtual ClusterService& GetService() = 0;
   virtual const Model& GetModel() const = 0;
   virtual std::shared_ptr<SelectionService> GetSelection() const = 0;
+  virtual std::shared_ptr<Library> GetLibrary() const = 0;
   virtual std::string GetModelName() const = 0;
   virtual wire::NodeState GetState() const = 0;
   virtual std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const = 0;

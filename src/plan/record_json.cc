@@ -254,6 +254,7 @@ json FormatRecordJson(const wire::ResponseHeader& header, std::span<const wire::
     record["weight_agreement"] = FormatWeightAgreement(header.weight_agreement());
   }
   if (!header.cache_scope().empty()) record["cache_scope"] = header.cache_scope();
+  for (const std::string& tag : header.context_tags()) record["context_tags"].push_back(tag);
   return record;
 }
 
@@ -293,6 +294,8 @@ Result<Record> ParseRecordJson(const json& json) {
   header.set_nonce(nonce.value_or(""));
   header.set_principal(fields.Get<std::string>("principal", ""));
   header.set_cache_scope(fields.Get<std::string>("cache_scope", ""));
+  for (const std::string& tag : fields.Get("context_tags", std::vector<std::string>()))
+    header.add_context_tags(tag);
   header.set_idempotency_key(fields.Get<std::string>("idempotency_key", ""));
   header.set_api_metadata(fields.Get<std::string>("api_metadata", ""));
   if (fields.Contains("tokens")) {

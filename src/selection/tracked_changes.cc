@@ -24,6 +24,12 @@ const TextPattern& GetInsertionPattern() {
   return kInsertion;
 }
 
+std::vector<std::string_view> ListMatches(const TextPattern& pattern, std::string_view text) {
+  std::vector<std::string_view> matches;
+  for (const TextPattern::Match& match : pattern.FindAllMatches(text)) matches.push_back(match[0]);
+  return matches;
+}
+
 // Blanks each match of `removed_pattern`, and the brackets and label of each of `kept_pattern`.
 std::string ResolveChanges(std::string_view text, const TextPattern& kept_pattern,
                            const TextPattern& removed_pattern) {
@@ -44,10 +50,16 @@ std::string ResolveChanges(std::string_view text, const TextPattern& kept_patter
 }  // namespace
 
 std::vector<std::string_view> ListDeletions(std::string_view text) {
-  std::vector<std::string_view> deletions;
-  for (const TextPattern::Match& match : GetDeletionPattern().FindAllMatches(text))
-    deletions.push_back(match[0]);
-  return deletions;
+  return ListMatches(GetDeletionPattern(), text);
+}
+
+std::vector<std::string_view> ListInsertions(std::string_view text) {
+  return ListMatches(GetInsertionPattern(), text);
+}
+
+std::vector<std::string_view> ListComments(std::string_view text) {
+  static const TextPattern kComment = CompileChangePattern(R"(comment(?: by [^]:\n]{1,200}+)?)");
+  return ListMatches(kComment, text);
 }
 
 std::string AcceptChanges(std::string_view text) {
@@ -90,13 +102,12 @@ size_t CompactText::GetSourceOffset(size_t offset) const {
 }
 
 std::string ExtractComments(std::string& text) {
-  static const TextPattern kComment = CompileChangePattern(R"(comment(?: by [^]:\n]{1,200}+)?)");
   std::string comments;
-  for (const TextPattern::Match& comment : kComment.FindAllMatches(text)) {
-    const size_t offset = comment[0].data() - text.data();
+  for (const std::string_view comment : ListComments(text)) {
+    const size_t offset = comment.data() - text.data();
     comments.resize(offset, ' ');
-    comments += comment[0];
-    std::fill_n(&text[offset], comment[0].size(), ' ');
+    comments += comment;
+    std::fill_n(&text[offset], comment.size(), ' ');
   }
   return comments;
 }

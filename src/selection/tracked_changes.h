@@ -9,8 +9,10 @@
 
 namespace seqsplit {
 
-// Returns each deletion with its brackets, in order, as views of `text`.
+// Each returns its kind of notation with the brackets, in order, as views of `text`.
 std::vector<std::string_view> ListDeletions(std::string_view text);
+std::vector<std::string_view> ListInsertions(std::string_view text);
+std::vector<std::string_view> ListComments(std::string_view text);
 
 // Returns `text` with spaces in place of its deletions and of the brackets and labels of its
 // insertions. All other bytes keep their offsets.

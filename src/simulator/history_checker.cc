@@ -27,7 +27,8 @@ CallHistory HistoryChecker::BeginCall(int node, ClientCall call) {
       [&](const auto& typed) {
         if constexpr (requires { typed.response_id; }) history.response_id = typed.response_id;
         if constexpr (requires { typed.principal; }) history.principal = typed.principal;
-        if constexpr (requires { typed.header; }) history.principal = typed.header.principal();
+        if constexpr (requires { typed.header.principal(); })
+          history.principal = typed.header.principal();
       },
       history.call);
   if (history.response_id.empty()) return history;

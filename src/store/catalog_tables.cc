@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "cluster/library_keys.h"
+
 namespace seqsplit {
 namespace {
 
+// The logs of the library need no erasure, and would rewrite the registry for each file.
 bool IsRegistryEntry(const wire::CatalogEntry& entry) {
-  return entry.kind() == wire::CatalogEntry::REGISTRY;
+  return entry.kind() == wire::CatalogEntry::REGISTRY &&
+         !entry.key().starts_with(kLibraryLogKeyPrefix);
 }
 
 std::string FormatKey(const wire::CatalogEntry& entry) {

@@ -287,6 +287,7 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "tokenizePrompt": {"text": "Hi"},
         "createKey": {"name": "Ada"},
         "confirmKeys": {"ids": []},
+        "reassignMatter": {"person_id": "key_1"},
         "updateKey": {"whole_document_deadline_ms": 0},
         "changeSettings": {"retention_days": 30},
         "recordBackup": {"record_count": 0},
@@ -295,6 +296,8 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "restrictToStorageNodes": {"group": "partners", "is_restricted": False},
     }
     for path, operations in document["paths"].items():
+        if path.startswith(("/v1/files", "/v1/vector_stores")):
+            continue  # LibraryUser checks each of their replies against the same file.
         for method, operation in operations.items():
             record_id = node.request_json(CHAT_PATH, build_chat_body(token_count=1))["id"]
             body = bodies.get(operation["operationId"])

@@ -249,7 +249,7 @@ def test_file_part_becomes_the_text_of_its_file(cluster, client):
 @pytest.mark.parametrize(
     ("files", "cause"),
     [
-        ([{"file_id": "file-1"}], "base64"),
+        ([{"file_url": "lease.pdf"}], "base64"),
         (["lease.pdf"], "an object"),
         ([{"file_data": "not base64!"}], "base64"),
         ([{"file_data": "UmVu-dA=="}], "base64"),

@@ -247,8 +247,7 @@ class Delivery {
   bool ends_when_opened_ = false;
   Clock::time_point drain_comment_time_;
   std::optional<wire::ResponseHeader> idempotent_header_;
-  RevocationMonitor revocation_monitor_{context_.services.cluster,
-                                        context_.GetRequest().GetHeader("authorization")};
+  RevocationMonitor revocation_monitor_{context_.services.cluster, context_.principal};
   Clock::time_point comment_time_ = Clock::time_point::max();
   std::optional<PendingCall> pending_call_;
   std::optional<ClientCall> retry_call_;
@@ -285,8 +284,7 @@ RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> call
     if (deferred_arrays.IsEmpty()) co_return response;
     const DeferredArrays::PartSender send_part =
         std::bind_front(&HttpExchange::SendJsonPart, &context.exchange);
-    RevocationMonitor monitor(context.services.cluster,
-                              context.GetRequest().GetHeader("authorization"));
+    RevocationMonitor monitor(context.services.cluster, context.principal);
     co_await SendUntilRevocation(deferred_arrays, std::move(response.body), monitor, send_part);
   }
   // A resume after the last event has sent nothing yet.

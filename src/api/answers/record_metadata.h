@@ -67,6 +67,7 @@ struct RecordMetadata {
   std::optional<int> rotation_count;  // Of the request's key. Unset in releases up to 0.2.4.
   std::optional<EarlierTurns> earlier_turns;  // Unset without any, and in those releases.
   int first_readable_rotation = 0;            // Of the request's key.
+  std::optional<std::string> author_id;       // The person who sent a matter's request.
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);

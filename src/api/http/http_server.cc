@@ -56,6 +56,7 @@ class AsioHttpServer final : public HttpServer {
     io_context_.stop();
     threads_.clear();
     services_.workers.StopThreads();
+    services_.library_workers.StopThreads();
     services_.encoder_workers.StopThreads();
     services_.long_text_encoder_workers.StopThreads();
   }

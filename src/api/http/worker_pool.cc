@@ -11,8 +11,8 @@ namespace seqsplit {
 
 namespace asio = boost::asio;
 
-WorkerPool::WorkerPool() {
-  for (int index = 0; index < kThreadCount; ++index) {
+WorkerPool::WorkerPool(int thread_count) : thread_count_(thread_count) {
+  for (int index = 0; index < thread_count; ++index) {
     threads_.emplace_back(std::bind_front(&WorkerPool::ProcessJobs, this));
   }
 }
@@ -55,8 +55,8 @@ void WorkerPool::ProcessJobs(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   auto queue = queues_.end();
   const auto find_ready_queue = [&] {
-    queue = std::ranges::find_if(queues_, [](const PrincipalQueue& candidate) {
-      return !candidate.jobs.empty() && candidate.running_job_count < kThreadCount / 2;
+    queue = std::ranges::find_if(queues_, [this](const PrincipalQueue& candidate) {
+      return !candidate.jobs.empty() && candidate.running_job_count < thread_count_ / 2;
     });
     return queue != queues_.end();
   };

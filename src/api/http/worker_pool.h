@@ -23,7 +23,8 @@ class WorkerPool {
 
   static constexpr int kThreadCount = 4;
 
-  WorkerPool();
+  WorkerPool() : WorkerPool(kThreadCount) {}
+  explicit WorkerPool(int thread_count);
 
   // Resumes the caller on its executor once `job`, which must not throw, has returned. Cancellation
   // waits for a running job, so `job` can refer to the caller's variables; a queued one is skipped.
@@ -46,6 +47,7 @@ class WorkerPool {
   void EnqueueJob(const std::string& principal_id, Clock::time_point request_time, Job job);
   void ProcessJobs(const std::stop_token& stop_token);
 
+  const int thread_count_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::list<PrincipalQueue> queues_;  // Least recently served first.

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/json_fields.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -22,7 +23,7 @@ std::optional<Role> ParseRole(std::string_view name) {
 }
 
 bool Principal::CanReadRecord(std::string_view api_metadata) const {
-  if (first_readable_rotation == 0) return true;
+  if (GetRecordRotation() == 0) return true;
   const auto metadata = nlohmann::json::parse(api_metadata, nullptr, /*allow_exceptions=*/false);
   return metadata.is_object() &&
          metadata.value("first_readable_rotation", 0) == first_readable_rotation;
@@ -34,10 +35,12 @@ std::string Principal::GetCacheScope() const {
 }
 
 std::string Principal::GetEmbeddingScope() const {
+  if (!context_matter_id.empty()) return GetMatterScope(context_matter_id);
   return group.empty() ? GetPrivateScope() : "group/" + group;
 }
 
 std::string Principal::GetPrivateScope() const {
+  if (!matter_id.empty()) return matter_id;
   return first_readable_rotation == 0 ? id : id + "/" + std::to_string(first_readable_rotation);
 }
 

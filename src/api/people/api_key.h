@@ -43,14 +43,21 @@ struct Principal {
   // For a request without a deadline of its own that must read a document whole. 0 is the
   // cluster's.
   int whole_document_deadline_ms = 0;
+  // These two apply to one request, and are set only after a check of the membership.
+  std::string matter_id;          // Of the header Seqsplit-Matter. It owns the request's records.
+  std::string context_matter_id;  // That one, or else the matter of all the request's files.
 
+  // Returns the principal of the request's records.
+  const std::string& GetRecordOwner() const { return matter_id.empty() ? id : matter_id; }
+  // Returns the first_readable_rotation of those records. Every member opens all of a matter's.
+  int GetRecordRotation() const { return matter_id.empty() ? first_readable_rotation : 0; }
   // `api_metadata` is that of one of the person's records, or its listed part.
   bool CanReadRecord(std::string_view api_metadata) const;
   // Returns the value of ResponseHeader::cache_scope.
   std::string GetCacheScope() const;
   // Returns a value that only the people who may share cached embeddings have in common.
   std::string GetEmbeddingScope() const;
-  // Returns a value that only the person's keys with this first_readable_rotation have in common.
+  // Returns a value that only the keys which open the request's records have in common.
   std::string GetPrivateScope() const;
 };
 

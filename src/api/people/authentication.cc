@@ -6,11 +6,13 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "api/people/people.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr std::string_view kBearerPrefix = "Bearer ";
+constexpr const char* kUnknownKeyMessage = "The API key is unknown or was revoked.";
 constexpr auto kRegistrationRetryInterval = std::chrono::milliseconds(50);
 constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
 constexpr auto kLateCheckDelay = std::chrono::milliseconds(100);
@@ -24,7 +26,7 @@ ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
     const auto& [registry_key, value] = registry.entries.front();
     if (auto principal = ParseApiKeyEntry(registry_key, value)) return *principal;
   }
-  return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
+  return MakeError(ErrorCode::kUnauthenticated, kUnknownKeyMessage);
 }
 
 ApiResult<Principal> CheckKeyIsEnabled(const Principal& principal) {
@@ -94,34 +96,48 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
   co_return CheckKeyIsEnabled(principal);
 }
 
-RevocationMonitor::RevocationMonitor(ClusterService& cluster, const std::string& authorization)
-    : cluster_(cluster),
-      registry_key_(GetApiKeyRegistryKey(HashBearerKey(authorization))),
-      next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {}
+RevocationMonitor::RevocationMonitor(ClusterService& cluster, const Principal& principal)
+    : cluster_(cluster), next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {
+  entries_.push_back({principal.registry_key, {ErrorCode::kUnauthenticated, kUnknownKeyMessage}});
+  if (principal.context_matter_id.empty()) return;
+  entries_.push_back({FormatMemberKey(principal.id, principal.context_matter_id),
+                      {ErrorCode::kNotFound, "You are no longer a member of the matter."}});
+}
 
-ApiStatus RevocationMonitor::FinishRead(const std::optional<ClientEvent>& event) {
+ApiStatus RevocationMonitor::MonitoredEntry::FinishRead(const std::optional<ClientEvent>& event) {
   if (!event) return {};
-  pending_read_.reset();
+  pending_read.reset();
   const auto* registry = std::get_if<RegistryRead>(&*event);
-  if (registry != nullptr) SEQSPLIT_RETURN_IF_ERROR(FindPrincipal(*registry));
+  if (registry != nullptr && (registry->entries.empty() || registry->entries[0].second.empty()))
+    return std::unexpected(error);
   return {};
 }
 
 Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
   const auto now = PendingCall::Clock::now();
-  const ApiStatus status = pending_read_ ? FinishRead(pending_read_->PollEvent()) : ApiStatus();
-  if (!status || now < next_check_time_) co_return status;
+  for (MonitoredEntry& entry : entries_) {
+    if (!entry.pending_read) continue;
+    const ApiStatus status = entry.FinishRead(entry.pending_read->PollEvent());
+    if (!status) co_return status;
+  }
+  if (now < next_check_time_) co_return ApiStatus();
   const bool is_late = now >= next_check_time_ + kLateCheckDelay;
   next_check_time_ = now + kRevocationCheckInterval;
   const auto strand = co_await boost::asio::this_coro::executor;
-  if (!pending_read_) {
-    pending_read_.emplace(strand, cluster_,
-                          ReadRegistryCall{.key_prefix = registry_key_, .requires_lease = false});
+  for (MonitoredEntry& entry : entries_) {
+    if (entry.pending_read) continue;
+    entry.pending_read = std::make_unique<PendingCall>(
+        strand, cluster_,
+        ReadRegistryCall{.key_prefix = entry.registry_key, .requires_lease = false});
   }
   if (!is_late) co_return ApiStatus();
-  const std::optional<ClientEvent> event =
-      co_await pending_read_->WaitForEvent(now + kLateCheckDelay);
-  co_return FinishRead(event);
+  for (MonitoredEntry& entry : entries_) {
+    const std::optional<ClientEvent> event =
+        co_await entry.pending_read->WaitForEvent(now + kLateCheckDelay);
+    const ApiStatus status = entry.FinishRead(event);
+    if (!status) co_return status;
+  }
+  co_return ApiStatus();
 }
 
 Awaitable<void> RevocationMonitor::WaitForRevocation() {

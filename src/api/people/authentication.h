@@ -25,11 +25,11 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
 // only.
 class RevocationMonitor {
  public:
-  // `authorization` is a header value that AuthenticateRequest has accepted.
-  RevocationMonitor(ClusterService& cluster, const std::string& authorization);
+  // The removal of `principal` from its context_matter_id counts as a revocation too.
+  RevocationMonitor(ClusterService& cluster, const Principal& principal);
 
-  // Fails with status 401 if a completed read shows the revocation. Starts a read if one is due.
-  // Waits for it only if the call is late, as after a write that a slow reader has blocked.
+  // Fails with status 401 or 404 if a completed read shows a revocation. Starts any read that is
+  // due. Waits for it only if the call is late, as after a write that a slow reader has blocked.
   Awaitable<ApiStatus> CheckKey();
 
   // Returns once the key is revoked.
@@ -38,11 +38,17 @@ class RevocationMonitor {
   PendingCall::Clock::time_point GetNextCheckTime() const { return next_check_time_; }
 
  private:
-  ApiStatus FinishRead(const std::optional<ClientEvent>& event);
+  // A registry entry that must have a value.
+  struct MonitoredEntry {
+    std::string registry_key;
+    Error error;
+    std::unique_ptr<PendingCall> pending_read;
+
+    ApiStatus FinishRead(const std::optional<ClientEvent>& event);
+  };
 
   ClusterService& cluster_;
-  std::string registry_key_;
-  std::optional<PendingCall> pending_read_;
+  std::vector<MonitoredEntry> entries_;
   PendingCall::Clock::time_point next_check_time_;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/people/people.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -58,6 +59,13 @@ std::set<std::string> ListPeopleOfLaterClusters(const Catalog& catalog,
   return person_ids;
 }
 
+// A cluster rewrites a matter's entry before it stores anything in it; see RecordActivity.
+bool IsMatterOfLaterCluster(const Catalog& catalog, const std::string& matter_id,
+                            int64_t version_limit) {
+  const wire::CatalogEntry* matter = catalog.Find(kRegistry, kMatterKeyPrefix + matter_id);
+  return matter != nullptr && matter->version() >= version_limit;
+}
+
 void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Entries& entries) {
   if (key.registry_key.starts_with(kApiKeyRegistryPrefix))
     entries.Add(catalog.BuildEntry(kRegistry, key.registry_key, std::nullopt));
@@ -82,7 +90,9 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     if (entry.kind() == kRegistry && entry.value().empty())
       erased_registry_keys.insert(entry.key());
     if (entry.kind() != wire::CatalogEntry::PURGE) continue;
-    if (!version_limit || !retained_people.contains(entry.key())) {
+    const std::string owner_id = GetPrincipalOwner(entry.key());
+    if (!version_limit || (!retained_people.contains(owner_id) &&
+                           !IsMatterOfLaterCluster(catalog, owner_id, *version_limit))) {
       purged_people.insert(entry.key());
       continue;
     }

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include "api/library/library_access.h"
 #include "api/requests/document_conversion.h"
 
 namespace seqsplit {
@@ -59,6 +60,7 @@ struct AttachedFile {
   std::string path;
   std::string name;  // Empty if the part has none.
   std::string bytes;
+  std::string file_id;  // Of a stored file, in place of `bytes`.
 };
 
 ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
@@ -67,6 +69,10 @@ ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
   RequestFields fields(is_nested ? part["file"] : part, file.path + (is_nested ? ".file" : ""));
   fields.IgnoreFields({"type", "detail", "prompt_cache_breakpoint"});
   const std::string name = fields.GetLabel("filename");
+  if (const std::string file_id = fields.GetLabel("file_id"); !file_id.empty()) {
+    SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+    return AttachedFile{.path = file.path, .name = name, .file_id = file_id};
+  }
   const std::optional<std::string> text = fields.GetString("file_data");
   std::optional<std::string> bytes;
   if (text) {
@@ -87,10 +93,35 @@ ApiResult<std::vector<AttachedFile>> ReadAttachedFiles(const RequestContext& con
   return files;
 }
 
+bool NeedsConversion(const FilePart& file) {
+  return file.part->contains("file_data") ||
+         (file.part->contains("file") && file.part->at("file").contains("file_data"));
+}
+
+// Gives a stored file without a name its own, and adds its owner, or else "", to `owner_ids`.
+Awaitable<ApiResult<Document>> ReadDocument(RequestContext& context, AttachedFile& file,
+                                            std::set<std::string>& owner_ids) {
+  Document document;
+  if (file.file_id.empty()) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(ConvertedFile converted,
+                                 co_await ConvertFile(context, file.bytes));
+    owner_ids.emplace();
+    co_return std::move(converted.document);
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(StoredDocument stored,
+                               co_await ReadStoredDocument(context, file.file_id));
+  if (file.name.empty()) file.name = stored.file.name;
+  owner_ids.insert(stored.file.owner_id);
+  document.text = std::move(stored.text.text);
+  document.warnings = std::move(stored.text.warnings);
+  co_return document;
+}
+
 // Returns the text that replaces each file part.
-Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestContext& context) {
+Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestContext& context,
+                                                                    bool needs_conversion) {
   SharedQuota::Permit flex_conversion_permit;
-  if (context.flex_permit) {
+  if (context.flex_permit && needs_conversion) {
     const ApiStatus queue_status = co_await context.QueueFlexBody();
     if (!queue_status) co_return std::unexpected(queue_status.error());
     SEQSPLIT_ASSIGN_OR_CO_RETURN(flex_conversion_permit,
@@ -98,20 +129,23 @@ Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestConte
                                      context.principal.id, 1, context.flex_deadline));
   }
   // It also bounds the decoded files, and the texts until they have their permit.
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
-                               co_await AcquireConversionPermit(context));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      const std::vector<AttachedFile> files,
-      co_await context.RunOnWorker([&] { return ReadAttachedFiles(context); }));
+  SharedQuota::Permit permit;
+  if (needs_conversion) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(permit, co_await AcquireConversionPermit(context));
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<AttachedFile> files, co_await context.RunOnWorker([&] {
+    return ReadAttachedFiles(context);
+  }));
   std::vector<std::string> texts;
   size_t text_byte_count = 0;
-  for (const AttachedFile& file : files) {
-    ApiResult<ConvertedFile> converted = co_await ConvertFile(context, file.bytes);
+  std::set<std::string> owner_ids;
+  for (AttachedFile& file : files) {
+    ApiResult<Document> converted = co_await ReadDocument(context, file, owner_ids);
     if (!converted) {
       converted.error().parameter = file.path;
       co_return std::unexpected(converted.error());
     }
-    text_byte_count += converted->document.text.size();
+    text_byte_count += converted->text.size();
     if (const size_t limit = context.services.settings.limits.max_json_body_bytes;
         text_byte_count > limit) {
       co_return MakeApiError(
@@ -119,12 +153,14 @@ Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestConte
           fmt::format("The text of the request's files exceeds the limit of {} bytes.", limit),
           file.path);
     }
-    for (const std::string& warning : converted->document.warnings) {
+    for (const std::string& warning : converted->warnings) {
       context.AddWarning(fmt::format("{}: {}", file.path, warning));
     }
-    const std::string heading = file.name.empty() ? "" : "Document: " + file.name + "\n\n";
-    // Parts are joined with one newline, so a blank line follows the document, as on the page.
-    texts.push_back(fmt::format("{}{}\n", heading, converted->document.text));
+    texts.push_back(FormatFilePart(file.name, converted->text));
+  }
+  if (context.principal.matter_id.empty() && owner_ids.size() == 1 &&
+      IsMatterPrincipal(*owner_ids.begin())) {
+    context.principal.context_matter_id = *owner_ids.begin();
   }
   const ApiStatus quota_status = co_await context.ReserveDerivedBytes(text_byte_count);
   if (!quota_status) co_return std::unexpected(quota_status.error());
@@ -142,11 +178,14 @@ Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
   };
   ServiceTier tier;
   size_t file_count = 0;
+  bool needs_conversion = false;
   // Returns whether it has read the body, which it does if no wait has to come first.
   const auto inspect_body = [&]() -> ApiResult<bool> {
     SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
     tier = context.ReadServiceTier(body);
-    file_count = ListFileParts(body).size();
+    const std::vector<FilePart> files = ListFileParts(body);
+    file_count = files.size();
+    needs_conversion = std::ranges::any_of(files, NeedsConversion);
     if (tier.is_flex || file_count > 0 || context.body_refusal) return false;
     SEQSPLIT_RETURN_IF_ERROR(read_and_free_body(body));
     return true;
@@ -162,7 +201,7 @@ Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
   }
   std::vector<std::string> texts;
   if (file_count > 0) {
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(texts, co_await ConvertAttachedFiles(context));
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(texts, co_await ConvertAttachedFiles(context, needs_conversion));
   }
   const auto replace_files = [&]() -> ApiStatus {
     SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());

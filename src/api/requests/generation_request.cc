@@ -57,23 +57,6 @@ void ParseStopStrings(RequestFields& fields, wire::SamplingSettings& sampling) {
   for (const json& text : *value) sampling.add_stop_strings(text.get<std::string>());
 }
 
-std::map<std::string, std::string> ParseUserMetadata(RequestFields& fields) {
-  const json* value = fields.GetJson("metadata");
-  if (value == nullptr) return {};
-  bool is_valid = value->is_object() && value->size() <= kMaxMetadataEntryCount;
-  for (const auto& [key, text] : value->items()) {
-    is_valid = is_valid && key.size() <= kMaxMetadataKeyBytes && text.is_string() &&
-               text.get_ref<const std::string&>().size() <= kMaxMetadataValueBytes;
-  }
-  if (is_valid) return *value;
-  fields.RejectValue(
-      "metadata",
-      fmt::format("an object of at most {} strings, with keys of at most "
-                  "{} bytes and values of at most {} bytes",
-                  kMaxMetadataEntryCount, kMaxMetadataKeyBytes, kMaxMetadataValueBytes));
-  return {};
-}
-
 wire::SamplingSettings ParseSampling(RequestFields& fields, const SamplingDefaults& defaults) {
   const auto get_float = [&](const char* name, double minimum, double maximum,
                              float default_value) {
@@ -206,6 +189,23 @@ void ParseRawPrompts(RequestFields& fields, const Tokenizer& tokenizer,
 }
 
 }  // namespace
+
+std::map<std::string, std::string> ParseUserMetadata(RequestFields& fields) {
+  const json* value = fields.GetJson("metadata");
+  if (value == nullptr) return {};
+  bool is_valid = value->is_object() && value->size() <= kMaxMetadataEntryCount;
+  for (const auto& [key, text] : value->items()) {
+    is_valid = is_valid && key.size() <= kMaxMetadataKeyBytes && text.is_string() &&
+               text.get_ref<const std::string&>().size() <= kMaxMetadataValueBytes;
+  }
+  if (is_valid) return *value;
+  fields.RejectValue(
+      "metadata",
+      fmt::format("an object of at most {} strings, with keys of at most "
+                  "{} bytes and values of at most {} bytes",
+                  kMaxMetadataEntryCount, kMaxMetadataKeyBytes, kMaxMetadataValueBytes));
+  return {};
+}
 
 ApiStatus ParseConversation(RequestFields& fields, const char* name, GenerationRequest& request) {
   std::optional<bool> continues = fields.GetBool("continue_final_message");

@@ -39,6 +39,9 @@ struct GenerationRequest {
 
 class RequestFields;
 
+// Reads the parameter "metadata", with OpenAI's limits.
+std::map<std::string, std::string> ParseUserMetadata(RequestFields& fields);
+
 // Reads the last parameters of `fields`: the messages in `name` unless `request` has some, and
 // whether the last one is continued, which depends on `request.structure_request`.
 ApiStatus ParseConversation(RequestFields& fields, const char* name, GenerationRequest& request);

@@ -122,8 +122,9 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   routing.forces_passages = options.forces_passages;
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
       services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope(), routing);
-  services.settings.selection->NoteScopeUse(
-      context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
+  services.settings.selection->NoteScopeUse(context.principal.GetRecordOwner(),
+                                            context.principal.GetEmbeddingScope(),
+                                            context.last_byte_time);
   if (options.repeats_passages) {
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }
@@ -165,8 +166,9 @@ void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prom
   if (const auto selector = context.services.settings.selection->GetLoadedSelector()) {
     selector->EmbedDocuments(context.services.tokenizer, prompt_prefix, messages,
                              context.principal.GetEmbeddingScope());
-    context.services.settings.selection->NoteScopeUse(
-        context.principal.id, context.principal.GetEmbeddingScope(), context.last_byte_time);
+    context.services.settings.selection->NoteScopeUse(context.principal.GetRecordOwner(),
+                                                      context.principal.GetEmbeddingScope(),
+                                                      context.last_byte_time);
   }
 }
 

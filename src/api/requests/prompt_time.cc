@@ -13,7 +13,7 @@ Awaitable<std::optional<std::time_t>> FindRecordedTime(const RequestContext& con
                                                        std::string prompt_key) {
   const auto strand = co_await boost::asio::this_coro::executor;
   const ListRecordsCall call{
-      .principal = context.principal.id, .limit = 1, .prompt_key = prompt_key};
+      .principal = context.principal.GetRecordOwner(), .limit = 1, .prompt_key = prompt_key};
   PendingCall pending(strand, context.services.cluster, call);
   const std::optional<ClientEvent> event =
       co_await pending.WaitForEvent(PendingCall::Clock::now() + kRecordListTimeout);

@@ -35,9 +35,9 @@ Awaitable<void> ToolPrefix::CacheAfterRefusal(const RequestContext& context,
   }
   error.message += fmt::format(
       " (the {} tokens of the tool definitions are being cached for a retry)", tokens->size());
-  services.cluster.StartCall(
-      PrefillCall{*std::move(tokens), context.principal.id, context.principal.GetCacheScope()},
-      [](const ClientEvent&) {});
+  services.cluster.StartCall(PrefillCall{*std::move(tokens), context.principal.GetRecordOwner(),
+                                         context.principal.GetCacheScope()},
+                             [](const ClientEvent&) {});
 }
 
 }  // namespace seqsplit

@@ -7,6 +7,7 @@
 #include "api/answers/generate_calls.h"
 #include "api/answers/responses_format.h"
 #include "api/answers/turn_links.h"
+#include "api/library/library_access.h"
 #include "api/requests/file_parts.h"
 #include "api/requests/message_parser.h"
 #include "api/requests/prompt_time.h"
@@ -113,13 +114,14 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   const bool is_streamed = request.is_streamed;
   if (!idempotency_key.empty() && !context.request_identity.has_seed) {
     request.sampling.set_seed(
-        DeriveSeed(context.request_identity, context.principal.id, idempotency_key));
+        DeriveSeed(context.request_identity, context.principal.GetRecordOwner(), idempotency_key));
   }
   request.metadata.request_fingerprint = context.request_identity.fingerprint;
   request.metadata.normalized_fingerprint = context.request_identity.normalized_fingerprint;
   request.principal_id = context.principal.id;
   request.metadata.rotation_count = context.principal.rotation_count;
-  request.metadata.first_readable_rotation = context.principal.first_readable_rotation;
+  request.metadata.first_readable_rotation = context.principal.GetRecordRotation();
+  if (!context.principal.matter_id.empty()) request.metadata.author_id = context.principal.id;
   if (!request.metadata.earlier_turns)
     request.metadata.earlier_turns = LinkEarlierTurns(request.messages, /*previous=*/nullptr);
   request.metadata.model_name = services.settings.model_name;
@@ -160,7 +162,9 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     if (auto agreement = FindWeightAgreement(services.settings.model_shape)) {
       *call.header.mutable_weight_agreement() = *std::move(agreement);
     }
-    call.header.set_principal(context.principal.id);
+    call.header.set_principal(context.principal.GetRecordOwner());
+    const std::set<std::string> tags(context.context_tags.begin(), context.context_tags.end());
+    call.header.mutable_context_tags()->Assign(tags.begin(), tags.end());
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
     ApplyKeyDeadline(context, call);
@@ -183,7 +187,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
 }
 
 RouteResult ResumeAnswer(RequestContext& context, AnswerFormat& format) {
-  return DeliverAnswers(context, {ResumeCall{context.id, context.principal.id}}, format,
+  return DeliverAnswers(context, {ResumeCall{context.id, context.principal.GetRecordOwner()}},
+                        format,
                         /*is_streamed=*/true);
 }
 
@@ -252,7 +257,7 @@ Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
 }
 
 // Inserts the messages and the answer of an earlier response into `request`, and keeps its date.
-Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::string response_id,
+Awaitable<ApiStatus> ContinueConversation(RequestContext& context, std::string response_id,
                                           GenerationRequest& request) {
   ApiResult<RecordRead> record = co_await context.ReadRecord(response_id, "");
   if (!record) {
@@ -284,7 +289,7 @@ Awaitable<ApiStatus> ContinueConversation(const RequestContext& context, std::st
   }
   request.metadata.earlier_turns = LinkEarlierTurns(messages, &answer);
   ReplaceMessages(std::move(messages), answer, request);
-  co_return ApiStatus();
+  co_return co_await InheritStoredFiles(context, *record->header);
 }
 
 RouteResult CreateChatCompletion(RequestContext& context) {

@@ -1,5 +1,6 @@
 // The route through which `seqsplit merge` sends an archive or a stopped store.
 
+#include "api/library/library_access.h"
 #include "api/people/key_merge.h"
 #include "api/routes/route.h"
 #include "cluster/envelope_validation.h"
@@ -42,6 +43,8 @@ RouteResult MergeBatch(RequestContext& context) {
   const ClientCall call = MergeCall{request};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const BatchMerged merged,
                                co_await CallCluster<BatchMerged>(context.services.cluster, call));
+  const Status announcement = co_await RunOnLibrary(context, std::mem_fn(&Library::AnnounceMerge));
+  if (!announcement) co_return std::unexpected(announcement.error());
   nlohmann::json reply;
   reply["written_count"] = merged.written_count;
   reply["erased_count"] = merged.erased_count;

@@ -101,8 +101,9 @@ ApiResult<PrefillCall> PreparePrefix(const RequestContext& context, const Prompt
   EmbedDocuments(context, tokens, messages);
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
-  return PrefillCall{tokens, context.principal.id, context.principal.GetCacheScope(),
-                     ListCertainDocumentRanges(services.tokenizer, tokens, messages)};
+  return PrefillCall{tokens, context.principal.GetRecordOwner(), context.principal.GetCacheScope(),
+                     ListCertainDocumentRanges(services.tokenizer, tokens, messages),
+                     context.context_tags};
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {
@@ -131,8 +132,7 @@ RouteResult PrefillPrompt(RequestContext& context) {
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster, call);
-  RevocationMonitor revocation_monitor(context.services.cluster,
-                                       context.GetRequest().GetHeader("authorization"));
+  RevocationMonitor revocation_monitor(context.services.cluster, context.principal);
   Clock::time_point comment_time = Clock::now() + kKeepAliveInterval;
   while (true) {
     std::optional<ClientEvent> event =

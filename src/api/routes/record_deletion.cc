@@ -43,7 +43,8 @@ class LaterTurnSearch {
   }
 
   Awaitable<ApiResult<Answer>> ReadAnswer(std::string response_id) const {
-    const ClientCall call = ReadRecordCall{std::move(response_id), context_.principal.id};
+    const ClientCall call =
+        ReadRecordCall{std::move(response_id), context_.principal.GetRecordOwner()};
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await RunCall<RecordRead>(call));
     co_return Answer::Create(context_.services.vocabularies, record);
   }
@@ -59,7 +60,7 @@ class LaterTurnSearch {
   }
 
   Awaitable<ApiStatus> CheckCandidates(std::string first_message_key) {
-    ListRecordsCall call{.principal = context_.principal.id,
+    ListRecordsCall call{.principal = context_.principal.GetRecordOwner(),
                          .first_message_key = std::move(first_message_key)};
     while (true) {
       SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
@@ -89,7 +90,7 @@ class LaterTurnSearch {
 
 Awaitable<ApiResult<ChangeApplied>> DeleteById(const RequestContext& context,
                                                const std::string& response_id) {
-  return context.RunCall<ChangeApplied, DeleteCall>(response_id, context.principal.id,
+  return context.RunCall<ChangeApplied, DeleteCall>(response_id, context.principal.GetRecordOwner(),
                                                     context.principal.registry_key);
 }
 

@@ -36,8 +36,9 @@ Awaitable<ApiResult<RecordRead>> CancelGeneration(RequestContext& context) {
   const ApiStatus access_status = co_await context.CheckRecordAccess();
   if (!access_status) co_return std::unexpected(access_status.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      RecordRead record, (co_await context.RunCall<RecordRead, CancelCall>(
-                             context.id, context.principal.id, context.principal.registry_key)));
+      RecordRead record,
+      (co_await context.RunCall<RecordRead, CancelCall>(
+          context.id, context.principal.GetRecordOwner(), context.principal.registry_key)));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
                                                            *record.header, record.tokens.size()));
   co_return record;
@@ -70,17 +71,17 @@ RouteResult DeleteInReadableScopes(RequestContext& context, bool includes_progra
       const RegistryRead revoked_keys,
       (co_await context.RunCall<RegistryRead, ReadRegistryCall>(read_call)));
   std::set<int> rotations;
-  rotations.insert(caller.first_readable_rotation);
+  rotations.insert(caller.GetRecordRotation());
   // Only the rotation 0 opens other scopes, and its bulk deletion covers them by itself.
-  if (!context.id.empty() && caller.first_readable_rotation == 0) {
+  if (!context.id.empty() && caller.GetRecordRotation() == 0) {
     for (const auto& [registry_key, value] : revoked_keys.entries) {
       const std::optional<Principal> key = ParseApiKeyEntry(registry_key, value);
-      if (key && key->id == caller.id) rotations.insert(key->first_readable_rotation);
+      if (key && key->id == caller.GetRecordOwner()) rotations.insert(key->first_readable_rotation);
     }
   }
   ApiResult<ChangeApplied> change;
   for (const int rotation : rotations) {
-    const DeleteCall call{.principal = caller.id,
+    const DeleteCall call{.principal = caller.GetRecordOwner(),
                           .authorizing_key = caller.registry_key,
                           .conversation = FormatScopedConversation({context.id, rotation}),
                           .includes_program_conversations = includes_program_conversations};
@@ -133,12 +134,13 @@ class RecordListPage {
       has_more_ |= is_full_;
       if (is_full_) return;
       const json metadata = json::parse(entry.listed_metadata);
-      const json item = {
+      json item = {
           {"id", entry.response_id},
           {"created_unix_ms", entry.created_unix_ms},
           {"expires_unix_ms", entry.expires_unix_ms ? json(*entry.expires_unix_ms) : json()},
           {"model", metadata.value("model", "")},
           {"metadata", metadata.value("metadata", json::object())}};
+      if (metadata.contains("author_id")) item["author_id"] = metadata["author_id"];
       if (items_.empty()) first_id_ = entry.response_id;
       items_.append(items_.empty() ? "" : ",").append(item.dump());
       last_id_ = entry.response_id;
@@ -176,11 +178,12 @@ class RecordListPage {
 RouteResult ListRecords(RequestContext& context) {
   constexpr size_t kMaxSmallPageByteCount = 128 << 10;
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const int limit, ParseListLimit(context.GetRequest(), 100));
-  ListRecordsCall call{context.principal.id, context.GetRequest().GetQueryValue("after")};
+  ListRecordsCall call{context.principal.GetRecordOwner(),
+                       context.GetRequest().GetQueryValue("after")};
   RecordListPage page(limit);
   while (true) {
-    call.limit = context.principal.first_readable_rotation > 0 ? kMaxListedRecordCount
-                                                               : page.GetRemainingCount() + 1;
+    call.limit = context.principal.GetRecordRotation() > 0 ? kMaxListedRecordCount
+                                                           : page.GetRemainingCount() + 1;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
                                  co_await ReadRecordList(context, call));
     co_await context.RunOnWorker([&] { page.AddRecords(listed, context.principal); });

@@ -148,17 +148,17 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
 
 Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecord(std::string response_id,
                                                             std::string idempotency_key) const {
-  ApiResult<RecordRead> record =
-      co_await RunCall<RecordRead, ReadRecordCall>(response_id, principal.id, idempotency_key);
+  ApiResult<RecordRead> record = co_await RunCall<RecordRead, ReadRecordCall>(
+      response_id, principal.GetRecordOwner(), idempotency_key);
   if (record && !principal.CanReadRecord(record->header->api_metadata()))
     co_return std::unexpected(MakeNotFoundError(response_id));
   co_return record;
 }
 
 Awaitable<ApiStatus> RequestContext::CheckRecordAccess() const {
-  if (principal.first_readable_rotation == 0) co_return ApiStatus();
+  if (principal.GetRecordRotation() == 0) co_return ApiStatus();
   const ApiResult<RecordRead> record =
-      co_await RunCall<RecordRead, ReadRecordCall>(id, principal.id);
+      co_await RunCall<RecordRead, ReadRecordCall>(id, principal.GetRecordOwner());
   if (record && !principal.CanReadRecord(record->header->api_metadata()))
     co_return std::unexpected(MakeNotFoundError(id));
   if (!record && record.error().status != 404) co_return std::unexpected(record.error());
@@ -186,7 +186,8 @@ Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecordOutcome() const {
                               (change.is_null() || change["state"] != "preparing");
   if (!is_model_final || std::ranges::any_of(cluster.at("nodes"), has_other_model))
     co_return record;
-  co_return co_await RunCall<RecordRead, CancelCall>(id, principal.id, principal.registry_key,
+  co_return co_await RunCall<RecordRead, CancelCall>(id, principal.GetRecordOwner(),
+                                                     principal.registry_key,
                                                      /*is_failure=*/true);
 }
 

@@ -87,6 +87,7 @@ struct ApiServices {
   // not occupy their threads.
   WorkerPool encoder_workers;
   WorkerPool long_text_encoder_workers;
+  WorkerPool library_workers{16};  // For calls of the Library, which wait for other nodes.
 };
 
 // What decides the admission of a request, from its parsed body.
@@ -102,6 +103,7 @@ struct RequestContext {
   std::string client_address;  // The IP address of the connection's other end.
   Principal principal;         // Empty on a public route.
   std::string id;              // The path segment that matched "{id}".
+  std::string child_id;        // Likewise for "{child_id}".
   std::string body;
   std::chrono::steady_clock::time_point last_byte_time;
   SharedQuota::Permit body_permit;  // Of body_quota, flex_file_quota or overflow_body_quota.
@@ -114,6 +116,7 @@ struct RequestContext {
   std::shared_ptr<int> open_request_token;  // Lasts until the reply has been sent.
   std::string warnings;
   RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
+  std::vector<std::string> context_tags;  // As in ResponseHeader.
 
   const HttpRequest& GetRequest() const { return exchange.GetRequest(); }
 
@@ -201,7 +204,7 @@ using RouteResult = Awaitable<ApiResult<HttpResponse>>;
 
 struct Route {
   std::string method;
-  std::string path_pattern;  // Has at most one "{id}", which matches one segment.
+  std::string path_pattern;  // Can have "{id}" and then "{child_id}". Each matches one segment.
   Access access = Access::kUser;
   // Cancelled, by an exception from its next co_await, when the client leaves.
   std::function<RouteResult(RequestContext&)> handler;
@@ -215,6 +218,10 @@ std::vector<Route> BuildRecordRoutes();
 std::vector<Route> BuildSourceRoutes();
 std::vector<Route> BuildPromptRoutes();
 std::vector<Route> BuildDocumentRoutes();
+std::vector<Route> BuildFileRoutes();
+std::vector<Route> BuildMatterRoutes();
+std::vector<Route> BuildMatterFileRoutes();
+std::vector<Route> BuildMemberRoutes();
 std::vector<Route> BuildStatusRoutes();
 std::vector<Route> BuildPageRoutes();
 std::vector<Route> BuildMergeRoutes();

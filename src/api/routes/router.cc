@@ -6,6 +6,7 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <typeinfo>
 
+#include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
 #include "selection/text_pattern.h"
@@ -37,6 +38,26 @@ std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_
       (id.size() > kMaxIdBytes && pattern != kConversationPattern) || !IsValidUtf8(id))
     return std::nullopt;
   return id;
+}
+
+// Returns the segments of `path` that match "{id}" and "{child_id}".
+std::optional<std::pair<std::string_view, std::string_view>> MatchNestedPath(
+    std::string_view pattern, std::string_view path) {
+  constexpr std::string_view kPlaceholder = "{child_id}";
+  const size_t offset = pattern.find(kPlaceholder);
+  const std::string_view parent_pattern = pattern.substr(0, offset);
+  size_t parent_size = path.size();
+  std::string child_pattern;
+  if (offset != std::string_view::npos) {
+    child_pattern = "{id}" + std::string(pattern.substr(offset + kPlaceholder.size()));
+    parent_size = 0;
+    for (auto slash_count = std::ranges::count(parent_pattern, '/'); slash_count > 0; --slash_count)
+      parent_size = path.find('/', parent_size) + 1;
+  }
+  const auto id = MatchPath(parent_pattern, path.substr(0, parent_size));
+  const auto child_id = MatchPath(child_pattern, path.substr(parent_size));
+  if (!id || !child_id) return std::nullopt;
+  return std::pair(*id, *child_id);
 }
 
 // Lets a page that one node served call the others, and admits the origins of the settings.
@@ -88,6 +109,10 @@ Awaitable<ApiResult<Principal>> AuthorizeHeader(const Route& route, const Reques
 // Never throws, because the operator || would then wait for the client to disconnect.
 RouteResult RunHandler(const Route& route, RequestContext& context) {
   try {
+    if (route.access == Access::kUser) {
+      const ApiStatus status = co_await ApplyMatterHeader(context);
+      if (!status) co_return std::unexpected(status.error());
+    }
     co_return co_await route.handler(context);
   } catch (const boost::system::system_error&) {
     co_return MakeApiError(kClientLeftStatus, "client_left", "");
@@ -179,8 +204,7 @@ Awaitable<void> SendResponse(const RequestContext& context, HttpResponse respons
     co_await context.exchange.SendResponse(std::move(response));
     co_return;
   }
-  RevocationMonitor monitor(context.services.cluster,
-                            context.GetRequest().GetHeader("authorization"));
+  RevocationMonitor monitor(context.services.cluster, context.principal);
   const auto outcome = co_await (TrySendResponse(context.exchange, std::move(response)) ||
                                  monitor.WaitForRevocation());
   if (outcome.index() != 0 || !std::get<0>(outcome))
@@ -193,7 +217,8 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
-        BuildDocumentRoutes(), BuildStatusRoutes(), BuildPageRoutes(), BuildMergeRoutes(),
+        BuildDocumentRoutes(), BuildFileRoutes(), BuildMatterRoutes(), BuildMatterFileRoutes(),
+        BuildMemberRoutes(), BuildStatusRoutes(), BuildPageRoutes(), BuildMergeRoutes(),
         BuildBackupRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
@@ -236,12 +261,12 @@ ApiResult<const Route*> Router::FindRoute(RequestContext& context) const {
   if (request.method == kPreflightRoute.method) return &kPreflightRoute;
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : routes_) {
-    const std::optional<std::string_view> id = MatchPath(route.path_pattern, request.path);
-    if (!id) continue;
+    const auto ids = MatchNestedPath(route.path_pattern, request.path);
+    if (!ids) continue;
     // Load balancers probe public routes with HEAD.
     const bool is_probe = request.method == "HEAD" && route.access == Access::kPublic;
     if (route.method == request.method || is_probe) {
-      context.id = *id;
+      std::tie(context.id, context.child_id) = *ids;
       return &route;
     }
     allowed_methods.push_back(route.method);

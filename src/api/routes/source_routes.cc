@@ -139,7 +139,7 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   const PromptAnalysis analysis =
       (*selector)->AnalyzePrompt(decoder, GetWholePromptTokens(header),
                                  ListPromptMessages(answer.GetMetadata()), cache_scope, routing);
-  selection.NoteScopeUse(context.principal.id, cache_scope, context.last_byte_time);
+  selection.NoteScopeUse(context.principal.GetRecordOwner(), cache_scope, context.last_byte_time);
   std::string_view best_passage;
   for (const auto& [range, text, page] : analysis.ListSources(source_count)) {
     if (best_passage.empty()) best_passage = prompt.GetText(range);

@@ -3,6 +3,7 @@
 #include "api/people/people.h"
 #include "api/routes/admin_change.h"
 #include "base/crypto.h"
+#include "base/wall_clock.h"
 #include "cluster/worker_nodes/worker_registry.h"
 
 namespace seqsplit {
@@ -16,10 +17,6 @@ constexpr int kSecondsPerDay = 86'400;
 constexpr int kDefaultLifetimeSeconds = 90 * kSecondsPerDay;
 constexpr int kMaxLifetimeSeconds = 3650 * kSecondsPerDay;
 constexpr std::string_view kGroupScopePrefix = "group/";  // See Principal::GetCacheScope.
-
-int64_t ReadUnixMilliseconds() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-}
 
 json FormatEnrolment(const std::string& id, const wire::Enrolment& enrolment) {
   return {
@@ -58,7 +55,7 @@ RouteResult GetWorkerSettings(RequestContext& context) {
 int64_t ParseExpiry(RequestFields& fields) {
   const int64_t lifetime_s =
       fields.GetInteger("lifetime_s", 1, kMaxLifetimeSeconds).value_or(kDefaultLifetimeSeconds);
-  return ReadUnixMilliseconds() + 1000 * lifetime_s;
+  return ReadWallClockMs() + 1000 * lifetime_s;
 }
 
 Result<wire::Enrolment> FindEnrolment(const RegistryReader& read_registry, const std::string& id) {

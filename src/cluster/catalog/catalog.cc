@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_settings.h"
 #include "cluster/current_key.h"
+#include "cluster/library_keys.h"
 #include "cluster/timing.h"
 
 namespace seqsplit {
@@ -308,7 +309,7 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());
   if (const std::optional<NodeId> node = ParseRemovedNode(entry)) removed_nodes_.insert(*node);
   if (entry.kind() != wire::CatalogEntry::REGISTRY) return true;
-  ++registry_revision_;
+  if (!entry.key().starts_with(kLibraryLogKeyPrefix)) ++registry_revision_;
   if (entry.is_tombstone()) {
     registry_values_.erase(entry.key());
     registry_values_[std::string(kDeletedKeyPrefix) + entry.key()] = "";

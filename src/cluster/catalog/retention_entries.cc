@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_settings.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -75,7 +76,9 @@ void UpdateUpgradeState(ReplicationContext& context) {
   context.clock.SetUpgradeUnfinished(std::ranges::any_of(legacy_nodes, is_missing));
 }
 
-std::optional<int64_t> SelectOriginalRetentionMs(const ReplicationContext& context) {
+std::optional<int64_t> SelectOriginalRetentionMs(const ReplicationContext& context,
+                                                 const std::string& principal) {
+  if (IsExemptFromRetention(principal)) return 0;
   if (context.clock.IsUpgradeUnfinished() && FindAdminSetting(context.catalog) == nullptr)
     return std::nullopt;
   return context.clock.GetRetentionMs();

@@ -23,6 +23,7 @@ void AnnounceLegacyRetention(ReplicationContext& context, const ReplicationSetti
 void UpdateUpgradeState(ReplicationContext& context);
 
 // Returns the `retention_ms` of a new record: nothing while a late upgrade can lengthen the period.
-std::optional<int64_t> SelectOriginalRetentionMs(const ReplicationContext& context);
+std::optional<int64_t> SelectOriginalRetentionMs(const ReplicationContext& context,
+                                                 const std::string& principal);
 
 }  // namespace seqsplit

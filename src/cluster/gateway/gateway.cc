@@ -40,6 +40,7 @@ void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   header.mutable_prompt_tokens()->Add(call.prompt_tokens.begin(), call.prompt_tokens.end());
   header.set_principal(call.principal);
   header.set_cache_scope(call.cache_scope);
+  header.mutable_context_tags()->Assign(call.context_tags.begin(), call.context_tags.end());
   header.mutable_sampling()->set_top_p(1);
   header.mutable_sampling()->set_max_tokens(1);
   streams_.emplace_back(context_, records_, call_id, std::move(generate_call),

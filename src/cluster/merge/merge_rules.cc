@@ -4,13 +4,15 @@
 #include <array>
 #include <charconv>
 
+#include "cluster/library_keys.h"
+
 namespace seqsplit {
 namespace {
 
 constexpr std::array kMergedKeyPrefixes = {
-    kRestoreKeyPrefix,  "api_key/",     "revoked_key/",   "current_key/", "setting/",
-    "measured_table/",  "calibration/", "routing_probe/", "predecessor/", "worker_restriction/",
-    "worker_exclusion/"};
+    kRestoreKeyPrefix,   "api_key/",       "revoked_key/",   "current_key/", "setting/",
+    "measured_table/",   "calibration/",   "routing_probe/", "predecessor/", "worker_restriction/",
+    "worker_exclusion/", kMatterKeyPrefix, kMemberKeyPrefix};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "cluster/cluster_settings.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -57,6 +58,7 @@ int64_t ClusterClock::GetUpgradeRetentionMs() const {
 
 int64_t ClusterClock::ComputeRetentionMs(const wire::RecordMetadata& record) const {
   int64_t shortest_ms = record.is_temporary() ? kTemporaryRetentionMs : kNoExpiryTimeMs;
+  if (IsExemptFromRetention(record.principal())) return shortest_ms;
   const auto apply_period = [&](int64_t period_ms) {
     if (period_ms > 0) shortest_ms = std::min(shortest_ms, period_ms);
   };

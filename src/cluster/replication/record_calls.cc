@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/cluster_settings.h"
+#include "cluster/library_keys.h"
 #include "cluster/replication/replica.h"
 #include "cluster/spans/document_keys.h"
 
@@ -12,6 +13,8 @@ namespace seqsplit {
 namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(6);
+// The parts of several files can share a slow link with repairs.
+constexpr Duration kBlobWriteTimeout = std::chrono::seconds(20);
 constexpr size_t kMaxPendingCallCount = 1024;
 constexpr size_t kMaxRegistryKeySize = 256;
 constexpr size_t kMaxRegistryValueSize = kMaxSettingBytes;
@@ -43,9 +46,13 @@ Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
       *prepared.entries.Add() = *std::move(limit);
   }
   for (const std::string& principal : change.purged_principals) {
-    *prepared.entries.Add() =
-        catalog.BuildEntry(wire::CatalogEntry::PURGE, principal, std::nullopt);
+    for (const std::string& key : {principal, GetBlobPrincipal(principal)})
+      *prepared.entries.Add() = catalog.BuildEntry(wire::CatalogEntry::PURGE, key, std::nullopt);
   }
+  for (const DeleteCall& deletion : change.conversation_deletions)
+    prepared.entries.MergeFrom(BuildConversationMarkers(context, deletion));
+  for (const std::string& tag : change.erased_context_tags)
+    *prepared.entries.Add() = catalog.BuildErasureEntry(BuildTagErasure(tag), context.core.unix_ms);
   return prepared;
 }
 
@@ -127,8 +134,13 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
     return MakeFailure(
         {ErrorCode::kUnavailable, "Earlier calls on this person's records are still running."});
   }
-  if (elapsed_time >= kCallTimeout) {
-    return MakeFailure({ErrorCode::kUnavailable, "Fewer than two machines can store the record."});
+  const bool writes_blob = std::holds_alternative<StoreBlobCall>(pending.call);
+  if (elapsed_time >= (writes_blob ? kBlobWriteTimeout : kCallTimeout)) {
+    return MakeFailure(
+        {ErrorCode::kUnavailable,
+         writes_blob
+             ? "Fewer than two machines can store the file. Each needs 1 GiB of free disk space."
+             : "Fewer than two machines can store the record."});
   }
   return std::visit(
       Overloaded{[&](ReadRecordCall& call) {
@@ -142,6 +154,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/true);
                  },
                  [&](const DeleteCall& call) { return PollDelete(pending, call); },
+                 [&](const StoreBlobCall& call) { return PollBlobWrite(pending, call); },
                  [&](ListRecordsCall& call) { return PollList(pending, call); },
                  [&](const WriteRegistryCall& call) {
                    return StartChange(pending, "", [this, &call] {
@@ -159,7 +172,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                        });
                  },
                  [&](const ReadRegistryCall& call) -> Outcome {
-                   return RegistryRead{context_.catalog.ListRegistry(call.key_prefix)};
+                   return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
+                                       context_.clock.GetTimeMs()};
                  },
                  [](const auto&) -> Outcome { return std::nullopt; }},
       pending.call);
@@ -205,6 +219,19 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
   }
   open_records_.FinishInBackground(std::move(pending.session));
   return read;
+}
+
+RecordCalls::Outcome RecordCalls::PollBlobWrite(PendingCall& pending, const StoreBlobCall& call) {
+  if (!pending.session) {
+    pending.session = std::make_unique<RecordSession>(context_, call.header, /*generation_id=*/0,
+                                                      std::vector<NodeId>());
+  }
+  RecordSession& session = *pending.session;
+  session.Poll();
+  if (session.GetFailure()) return MakeFailure(*session.GetFailure());
+  if (!session.GetWriter()->IsFullyCommitted()) return std::nullopt;
+  open_records_.FinishInBackground(std::move(pending.session));
+  return ChangeApplied{};
 }
 
 RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteCall& call) {

@@ -43,6 +43,7 @@ class RecordCalls {
   Outcome PollCall(PendingCall& pending);
   Outcome PollRead(PendingCall& pending, const std::string& response_id,
                    const std::string& principal, bool cancels);
+  Outcome PollBlobWrite(PendingCall& pending, const StoreBlobCall& call);
   Outcome PollDelete(PendingCall& pending, const DeleteCall& call);
   Outcome PollKeyLookup(PendingCall& pending, ReadRecordCall& call);
   Outcome PollList(PendingCall& pending, ListRecordsCall& call);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
 #include "cluster/merge/merge_rules.h"
 #include "cluster/predecessors.h"
@@ -57,7 +58,7 @@ uint64_t ComputeHistoryId(const ReplicationContext& context) {
 
 // The marker lasts as long as that of a record that is created now, and as its generation's entry.
 wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
-                                           const std::string& key,
+                                           const std::string& principal, const std::string& key,
                                            const wire::CatalogEntry* generation) {
   wire::RecordMetadata record;
   record.set_response_id(key);
@@ -66,7 +67,7 @@ wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
     record.set_created_unix_ms(generation->record_created_unix_ms());
   }
   record.set_created_unix_ms(std::max(record.created_unix_ms(), context.core.unix_ms));
-  record.set_retention_ms(context.clock.GetRetentionMs());
+  record.set_retention_ms(IsExemptFromRetention(principal) ? 0 : context.clock.GetRetentionMs());
   wire::CatalogEntry marker =
       context.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
   // After the MarkerOrigin, the value orders the markers of concurrent deletions.
@@ -94,7 +95,7 @@ wire::CatalogEntry BuildGenerationEntry(const ReplicationContext& context,
   wire::CatalogEntry entry;
   entry.set_kind(wire::CatalogEntry::GENERATION);
   entry.set_key(FormatGenerationKey(principal, generation_id));
-  if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context))
+  if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context, principal))
     entry.set_retention_ms(*retention_ms);
   const int64_t duration_ms = entry.retention_ms() > 0
                                   ? std::min(entry.retention_ms(), kMaxGenerationDurationMs)
@@ -112,7 +113,8 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
   const ScopedConversation scoped = ParseScopedConversation(call.conversation.value());
   if (!scoped.conversation.empty()) {
     const uint64_t hash = HashConversation(call.conversation.value());
-    *markers.Add() = BuildConversationMarker(context, FormatConversationKey(call.principal, hash),
+    *markers.Add() = BuildConversationMarker(context, call.principal,
+                                             FormatConversationKey(call.principal, hash),
                                              /*generation=*/nullptr);
     return markers;
   }
@@ -127,7 +129,8 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
                               (generation != nullptr || id == kLegacyGenerationId) &&
                               ParseMarkerOrigin(*marker).history_id == ComputeHistoryId(context);
       if (is_covered) return;
-      wire::CatalogEntry new_marker = BuildConversationMarker(context, key, generation);
+      wire::CatalogEntry new_marker =
+          BuildConversationMarker(context, call.principal, key, generation);
       if (id == ComputePreRestoreGenerationId())
         new_marker.set_setting_version_limit(FindRestoreVersion(context.catalog));
       markers.Add(std::move(new_marker));
@@ -177,7 +180,7 @@ bool RecordGenerations::AcceptsRecord(uint64_t generation_id,
   if (entry == nullptr) return false;
   const std::optional<int64_t> retention_ms =
       entry->has_retention_ms() ? std::optional(entry->retention_ms()) : std::nullopt;
-  return retention_ms == SelectOriginalRetentionMs(context_) &&
+  return retention_ms == SelectOriginalRetentionMs(context_, principal) &&
          context_.clock.GetTimeMs() <= entry->version() &&
          header.created_unix_ms() <= entry->record_created_unix_ms() &&
          !catalog.IsDeleted(FormatConversationKey(principal, generation_id)) &&

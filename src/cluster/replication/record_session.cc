@@ -1,6 +1,7 @@
 #include "cluster/replication/record_session.h"
 
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
 #include "cluster/replication/broadcast.h"
 #include "cluster/spans/document_keys.h"
@@ -18,7 +19,9 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
                              uint64_t generation_id, std::vector<NodeId> compute_nodes)
     : context_(context),
       response_id_(header->response_id()),
-      purpose_(RecordPurpose::kClient),
+      // No token waits for a file, so it takes the lane and the timeouts of a repair.
+      purpose_(IsBlobPrincipal(header->principal()) ? RecordPurpose::kRepair
+                                                    : RecordPurpose::kClient),
       header_(std::move(header)) {
   FoundRecord record;
   record.longest_copy.set_header(header_->SerializeAsString());
@@ -46,7 +49,8 @@ RecordSession::RecordSession(ReplicationContext& context, SharedHeader header,
   metadata.set_is_background(header_->is_background());
   metadata.set_is_temporary(header_->is_temporary());
   if (header_->is_temporary()) *metadata.mutable_context_erasure() = BuildContextErasure(*header_);
-  if (const std::optional<int64_t> retention_ms = SelectOriginalRetentionMs(context))
+  if (const std::optional<int64_t> retention_ms =
+          SelectOriginalRetentionMs(context, header_->principal()))
     metadata.set_retention_ms(*retention_ms);
   if (header_->is_temporary() &&
       (metadata.retention_ms() == 0 || metadata.retention_ms() > kTemporaryMarkerLifetimeMs / 2))

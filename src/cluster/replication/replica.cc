@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "cluster/library_keys.h"
 #include "cluster/replication/copy_transfer.h"
 #include "cluster/replication/key_quorum.h"
 #include "cluster/replication/record_generations.h"
@@ -428,6 +429,8 @@ void Replica::EraseReleasedSummaries(std::set<std::string> response_ids) {
 void Replica::DeleteRecord(const std::string& response_id) {
   const auto found = records_.Find(response_id);
   if (!found) return;
+  // A part of a file has no stream and no context, so the marker of its file suffices.
+  if (IsBlobPrincipal(found->metadata().principal())) return PurgeRecord(*found);
   if (!context_.catalog.IsDeleted(response_id)) {
     context_.catalog.MergeEntry(context_.catalog.BuildMarker(wire::CatalogEntry::DELETION,
                                                              found->metadata(), std::nullopt));
@@ -462,16 +465,20 @@ void Replica::ContinuePurges() {
       purged_principals_.erase(purged_principals_.begin());
       continue;
     }
-    const wire::RecordMetadata& metadata = summary->metadata();
-    // Other nodes can have released summaries of a record that has moved, which name no principal.
-    if (summary->generation() != 0 && !context_.catalog.IsDeleted(metadata.response_id())) {
-      context_.catalog.MergeEntry(
-          context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, metadata, std::nullopt));
-    }
-    if (!context_.catalog.IsDeleted(metadata.response_id()))
-      unmarked_purges_[metadata.response_id()] = metadata;
-    Erase(metadata.response_id());
+    PurgeRecord(*summary);
   }
+}
+
+void Replica::PurgeRecord(const wire::RecordSummary& summary) {
+  const wire::RecordMetadata& metadata = summary.metadata();
+  // Other nodes can have released summaries of a record that has moved, which name no principal.
+  if (summary.generation() != 0 && !context_.catalog.IsDeleted(metadata.response_id())) {
+    context_.catalog.MergeEntry(
+        context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, metadata, std::nullopt));
+  }
+  if (!context_.catalog.IsDeleted(metadata.response_id()))
+    unmarked_purges_[metadata.response_id()] = metadata;
+  Erase(metadata.response_id());
 }
 
 void Replica::Erase(const std::string& response_id) {

@@ -96,6 +96,8 @@ class Replica {
   std::optional<int64_t> FindCreationTime(const std::string& principal,
                                           const std::string& response_id) const;
   void ContinuePurges();
+  // Erases a record that a wider marker covers. It gets its own only where that is needed.
+  void PurgeRecord(const wire::RecordSummary& summary);
   // Adds the deletion marker and the context erasure of an indexed record, and erases it.
   void DeleteRecord(const std::string& response_id);
   void SubmitErasure(const std::string& response_id);

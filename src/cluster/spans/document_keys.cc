@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "cluster/library_keys.h"
 #include "cluster/spans/span_identity.h"
 #include "plan/record.h"
 
@@ -80,6 +81,7 @@ std::vector<std::string> ListPrefixKeys(const wire::ResponseHeader& header) {
       std::min<size_t>(GetWholePromptTokens(header).size(), kBlockTokenCount - 1);
   for (size_t count = 0; count <= max_count; count += kShortDocumentTokenStep)
     keys.push_back(ComputeShortDocumentKey(header, count));
+  keys.insert(keys.end(), header.context_tags().begin(), header.context_tags().end());
   return keys;
 }
 
@@ -90,6 +92,14 @@ wire::ContextErasure BuildContextErasure(const wire::ResponseHeader& header) {
   erasure.set_cache_scope(header.cache_scope());
   for (const std::string& key : ListBlockPrefixKeys(header)) erasure.add_document_keys(key);
   if (!header.is_temporary()) erasure.set_stored_document_key(ComputeStoredDocumentKey(header));
+  return erasure;
+}
+
+wire::ContextErasure BuildTagErasure(const std::string& context_tag) {
+  wire::ContextErasure erasure;
+  erasure.set_response_id(context_tag);
+  erasure.set_principal(context_tag.substr(0, context_tag.find('/')));
+  if (IsMatterPrincipal(context_tag)) erasure.set_cache_scope(GetMatterScope(erasure.principal()));
   return erasure;
 }
 

@@ -18,10 +18,12 @@ namespace seqsplit {
 std::string ComputeDocumentKey(const wire::ResponseHeader& header);
 
 // Returns every ContextErasure.stored_document_key that the whole prompt of `header` starts with.
-// The result is never empty.
+// Its context tags follow. The result is never empty.
 std::vector<std::string> ListPrefixKeys(const wire::ResponseHeader& header);
 
 // Returns the erasure for the record of `header`, without unix_ms.
 wire::ContextErasure BuildContextErasure(const wire::ResponseHeader& header);
+// Returns the erasure of the contexts with `context_tag`, which takes the place of a response ID.
+wire::ContextErasure BuildTagErasure(const std::string& context_tag);
 
 }  // namespace seqsplit

@@ -29,6 +29,11 @@ class ErasureIndex {
   std::optional<int64_t> FindLatestTime(const auto& owner) const {
     std::optional<int64_t> latest = std::max(FindTime(response_times_, owner.response_id()),
                                              FindTime(document_times_, owner.document_key()));
+    // The last prefix keys can be context tags; see BuildTagErasure.
+    for (const std::string& key : owner.prefix_keys()) {
+      if (key.size() > owner.document_key().size())
+        latest = std::max(latest, FindTime(response_times_, key));
+    }
     const auto stored = stored_document_times_.find(owner.principal());
     if (stored == stored_document_times_.end()) return latest;
     for (const std::string& key : owner.prefix_keys())

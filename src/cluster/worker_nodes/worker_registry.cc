@@ -1,7 +1,11 @@
 #include "cluster/worker_nodes/worker_registry.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "cluster/current_key.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -42,6 +46,29 @@ std::map<std::string, std::string> ListActiveEntries(const RegistryEntries& entr
     if (!value.empty()) values[key.substr(key.find('/') + 1)] = value;
   }
   return values;
+}
+
+std::set<std::string> ListRestrictedScopes(const RegistryReader& read_registry) {
+  std::set<std::string> scopes;
+  for (const auto& [scope, value] :
+       ListActiveEntries(read_registry(std::string(kWorkerRestrictionKeyPrefix))))
+    scopes.insert(scope);
+  if (scopes.empty()) return scopes;
+  std::set<std::string> person_ids = scopes;
+  for (const auto& [registry_key, value] : read_registry(std::string(kApiKeyRegistryPrefix))) {
+    auto key = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+    if (key.is_object() && key["group"].is_string() && key["person_id"].is_string() &&
+        scopes.contains("group/" + key["group"].get<std::string>())) {
+      person_ids.insert(key["person_id"].get<std::string>());
+    }
+  }
+  for (const std::string& person_id : person_ids) {
+    const std::string prefix = FormatMemberKey(person_id, "");
+    for (const auto& [key, value] : read_registry(prefix)) {
+      if (!value.empty()) scopes.insert(GetMatterScope(key.substr(prefix.size())));
+    }
+  }
+  return scopes;
 }
 
 }  // namespace seqsplit

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -33,5 +34,9 @@ std::map<std::string, wire::Enrolment> ParseEnrolments(const RegistryEntries& en
 
 // Returns the values that are not empty, by the part of their keys after the first '/'.
 std::map<std::string, std::string> ListActiveEntries(const RegistryEntries& entries);
+
+// Returns the principals and cache scopes whose requests no worker gets. They include the scope of
+// each matter with a restricted member.
+std::set<std::string> ListRestrictedScopes(const RegistryReader& read_registry);
 
 }  // namespace seqsplit

@@ -19,7 +19,8 @@ class StoreThread {
   // Runs on the store's thread, in command order.
   using EventCallback = std::function<void(std::vector<StoreEvent>)>;
 
-  StoreThread(std::unique_ptr<RecordStore> store, EventCallback on_events);
+  StoreThread(std::unique_ptr<RecordStore> store, std::filesystem::path data_directory,
+              EventCallback on_events);
 
   void SubmitCommands(std::vector<StoreCommand> commands);
 
@@ -27,6 +28,7 @@ class StoreThread {
   void RunBatches(const std::stop_token& stop);
 
   std::unique_ptr<RecordStore> store_;
+  const std::filesystem::path data_directory_;
   EventCallback on_events_;
   std::mutex mutex_;
   std::condition_variable_any has_commands_;

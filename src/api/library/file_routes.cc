@@ -1,0 +1,97 @@
+// The routes under /v1/files. An ID names one of the caller's uploads, or a file of their matters.
+
+#include "api/library/file_upload.h"
+#include "api/library/library_format.h"
+#include "library/file_text.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+RouteResult CreateFile(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file,
+                               co_await StoreUpload(context, context.principal.id));
+  co_return BuildJsonResponse(FormatFile(file));
+}
+
+ApiResult<HttpResponse> ListFiles(RequestContext& context, Library& library) {
+  constexpr int kDefaultLimit = 10'000;
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileTable table, library.ListOwnFiles(GetLibraryUser(context)));
+  const HttpRequest& request = context.GetRequest();
+  return BuildFileListResponse(request, SelectFiles(table, request.GetQueryValue("purpose")),
+                               table.is_complete, kDefaultLimit, FormatFile);
+}
+
+ApiResult<HttpResponse> RetrieveFile(RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file,
+                            library.FindFile(GetLibraryUser(context), context.id));
+  return BuildJsonResponse(FormatFile(file));
+}
+
+// Deletes the caller's own copy, and that of each matter which they edit.
+ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
+  const LibraryUser user = GetLibraryUser(context);
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileTable own_table, library.ListOwnFiles(user));
+  std::vector<std::string> owner_ids;
+  std::vector<std::string> read_only_ids;
+  if (!own_table.is_complete) return MakeUnreachableFileError();
+  for (const Matter& matter : matters) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter.id));
+    if (!table->is_complete) return MakeUnreachableFileError();
+    if (table->files.contains(context.id))
+      (matter.role == MatterRole::kEdit ? owner_ids : read_only_ids).push_back(matter.id);
+  }
+  if (own_table.files.contains(context.id)) owner_ids.push_back(user.person_id);
+  if (owner_ids.empty() && read_only_ids.empty()) {
+    // The cause can be an unconfirmed deletion, so the error has to be confirmed as a change is.
+    SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
+        user.registry_key, [](const RegistryReader&) { return MakeUnknownFileError(); }));
+  }
+  // A deletion in a matter that the caller only reads fails with the error for that.
+  for (const std::string& owner_id : owner_ids.empty() ? read_only_ids : owner_ids)
+    SEQSPLIT_RETURN_IF_ERROR(library.DeleteFile(user, owner_id, context.id));
+  return BuildJsonResponse({{"id", context.id},
+                            {"object", "file"},
+                            {"deleted", true},
+                            {"remaining_vector_store_ids", read_only_ids}});
+}
+
+// Sends the file's original bytes, or its text with the ranges.
+RouteResult SendFile(bool sends_text, RequestContext& context) {
+  const auto find_file = [&](Library& library) -> ApiResult<FileInfo> {
+    return library.FindFile(GetLibraryUser(context), context.id);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file, co_await RunOnLibrary(context, find_file));
+  const ApiStatus status =
+      co_await PrepareFileReply(context, file, sends_text ? file.text_byte_count : file.byte_count);
+  if (!status) co_return std::unexpected(status.error());
+  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<HttpResponse> {
+    if (sends_text) {
+      SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
+      SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(file));
+      json body = json::parse(EncodeFileText(text));
+      body.update({{"id", file.id}, {"filename", file.name}, {"token_count", file.token_count}});
+      return BuildJsonResponse(body);
+    }
+    // A browser must not render an uploaded HTML file in this origin.
+    HttpResponse response{.headers = {{"Content-Type", "application/octet-stream"},
+                                      {"Content-Disposition", "attachment"}}};
+    SEQSPLIT_ASSIGN_OR_RETURN(response.body, library.ReadBytes(file));
+    return response;
+  });
+}
+
+}  // namespace
+
+std::vector<Route> BuildFileRoutes() {
+  return {{"POST", "/v1/files", Access::kUser, CreateFile, kMaxUploadBodyBytes},
+          BuildLibraryRoute("GET", "/v1/files", ListFiles),
+          BuildLibraryRoute("GET", "/v1/files/{id}", RetrieveFile),
+          BuildLibraryRoute("DELETE", "/v1/files/{id}", DeleteFile),
+          {"GET", "/v1/files/{id}/content", Access::kUser, std::bind_front(SendFile, false)},
+          {"GET", "/v1/files/{id}/text", Access::kUser, std::bind_front(SendFile, true)}};
+}
+
+}  // namespace seqsplit

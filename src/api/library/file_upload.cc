@@ -1,0 +1,234 @@
+#include "api/library/file_upload.h"
+
+#include <algorithm>
+
+#include "api/http/multipart_form.h"
+#include "api/library/library_format.h"
+#include "api/requests/document_conversion.h"
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "library/file_text.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+
+using nlohmann::json;
+
+const size_t kMaxUploadBodyBytes = kMaxDocumentBytes + (64 << 10);
+
+namespace {
+
+// OpenAI's limits count characters, which have up to 4 bytes.
+constexpr size_t kMaxAttributeCount = 16;
+constexpr size_t kMaxAttributeKeyBytes = 256;
+constexpr size_t kMaxAttributeValueBytes = 2048;
+constexpr size_t kMaxAttributesJsonBytes = 10'240;
+constexpr size_t kMaxAttachmentCount = 2000;
+constexpr size_t kMaxPurposeBytes = 64;
+// OpenAI's SDK sends five files at once, and repeats a refused one only twice.
+constexpr std::chrono::minutes kQueueTimeout(5);
+
+struct Upload {
+  FileInfo file;
+  std::string_view bytes;  // A view of the request's body.
+};
+
+ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& owner_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      FormFields form,
+      ParseMultipartForm(context.GetRequest().GetHeader("content-type"), context.body));
+  const auto file_field = form.extract("file");
+  if (!file_field)
+    return MakeApiError(400, "invalid_value", "The form has no field 'file'.", "file");
+  Upload upload{{.owner_id = owner_id}, file_field.mapped().content};
+  if (upload.bytes.size() > kMaxDocumentBytes) {
+    return MakeError(ErrorCode::kLimitExceeded, "The file has {} bytes; the limit is {}.",
+                     upload.bytes.size(), kMaxDocumentBytes);
+  }
+  json parameters = {{"filename", file_field.mapped().filename}};
+  for (const auto& [name, field] : form) {
+    const std::string_view content = field.content.substr(0, 8 * kMaxAttributesJsonBytes);
+    parameters[name] = ReplaceInvalidUtf8(content);
+    if (name != "attributes") continue;
+    if (const ApiResult<json> object = ParseJsonBody(content, /*max_depth=*/2))
+      parameters[name] = *object;
+  }
+  RequestFields fields(parameters);
+  FileInfo& file = upload.file;
+  file.name = fields.GetLabel("filename");
+  file.purpose = fields.GetString("purpose").value_or(file.purpose);
+  if (file.purpose.empty() || file.purpose.size() > kMaxPurposeBytes ||
+      file.purpose.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789._-") !=
+          std::string::npos) {
+    fields.RejectValue("purpose", "a name such as 'assistants' or 'user_data'");
+  }
+  if (IsMatterPrincipal(owner_id)) file.attributes_json = ParseAttributes(fields);
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  return upload;
+}
+
+// Returns the file that an earlier upload of the same bytes to the same `path` attribute stored.
+// If that upload has not ended, `upload` only gets its ID.
+ApiResult<std::optional<FileInfo>> UpdateEqualFile(const LibraryUser& user, Library& library,
+                                                   Upload& upload) {
+  FileInfo& file = upload.file;
+  const json path = json::parse(file.attributes_json).value("path", json());
+  if (path.is_null()) return std::nullopt;
+  const std::string sha256 = EncodeHex(ComputeSha256(upload.bytes));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(file.owner_id));
+  for (const auto& [id, stored] : table->files) {
+    if (stored->sha256 != sha256 || stored->name != file.name || stored->purpose != file.purpose ||
+        json::parse(stored->attributes_json).value("path", json()) != path) {
+      continue;
+    }
+    file.id = id;
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, library.IsBeingWritten(*stored));
+    if (is_unfinished) break;
+    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo updated, library.UpdateFile(user, file));
+    return updated;
+  }
+  return std::nullopt;
+}
+
+// Sets the error of `file` if its contents are the cause of a failure.
+Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std::string_view bytes,
+                                             FileInfo& file) {
+  const auto deadline = context.last_byte_time + kQueueTimeout;
+  // Uploads share the conversions of bulk work, which leaves the others to interactive requests.
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit bulk_permit,
+                               co_await context.services.flex_conversion_quota.AcquirePermit(
+                                   context.principal.id, 1, deadline));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const SharedQuota::Permit permit,
+      co_await context.services.conversion_quota.AcquirePermit(context.principal.id, 1, deadline));
+  ApiResult<ConvertedFile> converted = co_await ConvertFile(context, bytes);
+  if (converted) {
+    file.token_count = converted->token_count;
+    co_return std::move(converted->document);
+  }
+  if (converted.error().status >= 500) co_return std::unexpected(converted.error());
+  file.error_code = converted.error().status == 415 ? "unsupported_file" : "invalid_file";
+  file.error_message = ReplaceInvalidUtf8(converted.error().message);
+  co_return Document();
+}
+
+Result<FileInfo> CopyFile(const LibraryUser& user, Library& library, const FileInfo& source,
+                          const std::string& matter_id) {
+  if (source.owner_id == matter_id) return library.UpdateFile(user, source);
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library.ReadBytes(source));
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(source));
+  FileInfo copy = source;
+  copy.owner_id = matter_id;
+  return library.StoreFile(user, std::move(copy), bytes, text);
+}
+
+}  // namespace
+
+Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string owner_id) {
+  const LibraryUser user = GetLibraryUser(context);
+  Upload upload;
+  const auto parse_upload = [&](Library& library) -> ApiResult<std::optional<FileInfo>> {
+    if (owner_id != user.person_id)
+      SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, owner_id, MatterRole::kEdit));
+    SEQSPLIT_ASSIGN_OR_RETURN(upload, ParseUpload(context, owner_id));
+    return UpdateEqualFile(user, library, upload);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::optional<FileInfo> equal_file,
+                               co_await RunOnLibrary(context, parse_upload));
+  if (equal_file) co_return *equal_file;
+  Document document;
+  if (!IsApplicationPurpose(upload.file.purpose)) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(document,
+                                 co_await ConvertUpload(context, upload.bytes, upload.file));
+  }
+  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<FileInfo> {
+    FileText text;
+    if (!document.text.empty())
+      text = BuildFileText(std::move(document.text), std::move(document.warnings));
+    return library.StoreFile(user, upload.file, upload.bytes, text);
+  });
+}
+
+std::string ParseAttributes(RequestFields& fields) {
+  const json* attributes = fields.GetJson("attributes");
+  if (attributes == nullptr) return "{}";
+  const std::string text = attributes->dump();
+  bool is_valid = attributes->is_object() && attributes->size() <= kMaxAttributeCount &&
+                  text.size() <= kMaxAttributesJsonBytes;
+  for (const auto& [key, value] : attributes->items()) {
+    const bool is_short_string =
+        value.is_string() && value.get_ref<const std::string&>().size() <= kMaxAttributeValueBytes;
+    is_valid &= key.size() <= kMaxAttributeKeyBytes &&
+                (value.is_number() || value.is_boolean() || is_short_string);
+  }
+  if (is_valid) return text;
+  fields.RejectValue(
+      "attributes",
+      fmt::format("an object of at most {} bytes with at most {} numbers, booleans "
+                  "and strings of at most {} bytes",
+                  kMaxAttributesJsonBytes, kMaxAttributeCount, kMaxAttributeValueBytes));
+  return "{}";
+}
+
+ApiResult<std::vector<FileAttachment>> ParseAttachments(RequestFields& fields) {
+  fields.IgnoreFields({"chunking_strategy"});
+  const std::string common_attributes = ParseAttributes(fields);
+  const auto get_array = [&](const char* name, json::value_t item_type, const char* item_name) {
+    const json* value = fields.GetJson(name);
+    if (value == nullptr) return json::array();
+    if (value->is_array() && value->size() <= kMaxAttachmentCount &&
+        std::ranges::all_of(*value, [&](const json& item) { return item.type() == item_type; }))
+      return *value;
+    fields.RejectValue(name,
+                       fmt::format("an array of at most {} {}", kMaxAttachmentCount, item_name));
+    return json::array();
+  };
+  std::vector<FileAttachment> attachments;
+  for (const json& id : get_array("file_ids", json::value_t::string, "strings"))
+    attachments.push_back({id.get<std::string>(), common_attributes});
+  for (const json& item : get_array("files", json::value_t::object, "objects")) {
+    RequestFields item_fields(item, "files[]");
+    attachments.push_back(ParseAttachment(item_fields));
+    SEQSPLIT_RETURN_IF_ERROR(item_fields.Finish());
+  }
+  return attachments;
+}
+
+FileAttachment ParseAttachment(RequestFields& fields) {
+  fields.IgnoreFields({"chunking_strategy"});
+  const std::string file_id = fields.GetLabel("file_id");
+  if (file_id.empty()) fields.RejectValue("file_id", "the ID of a stored file");
+  return {file_id, ParseAttributes(fields)};
+}
+
+ApiResult<std::vector<FileInfo>> FindAttachedFiles(const RequestContext& context, Library& library,
+                                                   const std::vector<FileAttachment>& attachments) {
+  std::vector<FileInfo> files;
+  for (const FileAttachment& attachment : attachments) {
+    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file,
+                              library.FindFile(GetLibraryUser(context), attachment.file_id));
+    file.attributes_json = attachment.attributes_json;
+    files.push_back(std::move(file));
+  }
+  return files;
+}
+
+Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
+                                                      std::vector<FileInfo> files,
+                                                      std::string matter_id, std::string batch_id) {
+  for (FileInfo& file : files) {
+    const auto deadline = std::chrono::steady_clock::now() + kQueueTimeout;
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        const SharedQuota::Permit permit,
+        co_await context.services.large_body_memory_quota.AcquirePermit(
+            context.principal.id, file.byte_count + file.text_byte_count, deadline));
+    file.batch_id = batch_id;
+    const auto copy_file = [&](Library& library) -> ApiResult<FileInfo> {
+      return CopyFile(GetLibraryUser(context), library, file, matter_id);
+    };
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(file, co_await RunOnLibrary(context, copy_file));
+  }
+  co_return files;
+}
+
+}  // namespace seqsplit

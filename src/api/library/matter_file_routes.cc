@@ -1,0 +1,177 @@
+// The routes for the files and file batches of a matter, which is a vector store in OpenAI's terms.
+
+#include "api/http/multipart_form.h"
+#include "api/library/file_upload.h"
+#include "api/library/library_format.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kDefaultListLimit = 20;
+
+ApiResult<std::shared_ptr<const FileTable>> ReadFileTable(const RequestContext& context,
+                                                          Library& library) {
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.CheckAccess(GetLibraryUser(context), context.id, MatterRole::kRead));
+  return library.ListFiles(context.id);
+}
+
+ApiResult<FileInfo> FindMatterFile(const RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
+  const auto found = table->files.find(context.child_id);
+  if (found != table->files.end()) return *found->second;
+  return table->is_complete ? MakeUnknownFileError() : MakeUnreachableFileError();
+}
+
+// Library's functions also take a person's ID for an owner, which these paths must not.
+ApiStatus CheckEditAccess(const RequestContext& context, Library& library) {
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.CheckAccess(GetLibraryUser(context), context.id, MatterRole::kEdit));
+  return {};
+}
+
+// Copies the one file that the JSON body names, or with a `batch_id` all of them.
+Awaitable<ApiResult<std::vector<FileInfo>>> AttachFiles(RequestContext& context,
+                                                        std::string batch_id) {
+  const auto find_files = [&](Library& library) -> ApiResult<std::vector<FileInfo>> {
+    SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
+    SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+    RequestFields fields(body);
+    std::vector<FileAttachment> attachments;
+    if (batch_id.empty()) {
+      attachments = {ParseAttachment(fields)};
+    } else {
+      SEQSPLIT_ASSIGN_OR_RETURN(attachments, ParseAttachments(fields));
+    }
+    if (attachments.empty()) fields.RejectValue("file_ids", "an array with at least one ID");
+    SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+    return FindAttachedFiles(context, library, attachments);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<FileInfo> files,
+                               co_await RunOnLibrary(context, find_files));
+  co_return co_await CopyFiles(context, std::move(files), context.id, batch_id);
+}
+
+RouteResult CreateMatterFile(RequestContext& context) {
+  if (!IsMatterPrincipal(context.id)) co_return MakeUnknownMatterError();
+  if (IsMultipartForm(context.GetRequest().GetHeader("content-type"))) {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file, co_await StoreUpload(context, context.id));
+    co_return BuildJsonResponse(FormatMatterFile(file));
+  }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<FileInfo> files,
+                               co_await AttachFiles(context, ""));
+  co_return BuildJsonResponse(FormatMatterFile(files.front()));
+}
+
+ApiResult<HttpResponse> BuildFilteredList(const HttpRequest& request, FileList files,
+                                          bool is_complete) {
+  if (const std::string status = request.GetQueryValue("filter"); !status.empty())
+    std::erase_if(files, [&](const auto& file) { return GetFileStatus(*file) != status; });
+  return BuildFileListResponse(request, files, is_complete, kDefaultListLimit, FormatMatterFile);
+}
+
+ApiResult<HttpResponse> ListMatterFiles(RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
+  const HttpRequest& request = context.GetRequest();
+  return BuildFilteredList(request, SelectFiles(*table, request.GetQueryValue("purpose")),
+                           table->is_complete);
+}
+
+ApiResult<HttpResponse> RetrieveMatterFile(RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file, FindMatterFile(context, library));
+  return BuildJsonResponse(FormatMatterFile(file));
+}
+
+ApiResult<HttpResponse> UpdateMatterFile(RequestContext& context, Library& library) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  FileInfo file{
+      .id = context.child_id, .owner_id = context.id, .attributes_json = ParseAttributes(fields)};
+  if (!body.contains("attributes")) fields.RejectValue("attributes", "an object or null");
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  SEQSPLIT_ASSIGN_OR_RETURN(file, library.UpdateFile(GetLibraryUser(context), file));
+  return BuildJsonResponse(FormatMatterFile(file));
+}
+
+ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& library) {
+  SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.DeleteFile(GetLibraryUser(context), context.id, context.child_id));
+  return BuildJsonResponse(
+      {{"id", context.child_id}, {"object", "vector_store.file.deleted"}, {"deleted", true}});
+}
+
+RouteResult SendMatterFileText(RequestContext& context) {
+  const auto find_file = [&](Library& library) { return FindMatterFile(context, library); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file, co_await RunOnLibrary(context, find_file));
+  const ApiStatus status = co_await PrepareFileReply(context, file, file.text_byte_count);
+  if (!status) co_return std::unexpected(status.error());
+  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<HttpResponse> {
+    SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(file));
+    const json part = {{"type", "text"}, {"text", text.text}};
+    return BuildJsonResponse({{"object", "vector_store.file_content.page"},
+                              {"data", json::array({part})},
+                              {"has_more", false},
+                              {"next_page", nullptr}});
+  });
+}
+
+// A batch is stored only as the batch_id of its files, and is complete when its creation returns.
+ApiResult<FileList> ListBatchFiles(const RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
+  if (!table->is_complete) return MakeUnreachableFileError();
+  FileList files;
+  for (const auto& [id, file] : table->files) {
+    if (file->batch_id == context.child_id) files.push_back(file);
+  }
+  if (files.empty())
+    return MakeError(ErrorCode::kNotFound, "The matter has no file of this batch.");
+  std::ranges::reverse(files);
+  return files;
+}
+
+ApiResult<HttpResponse> RetrieveBatch(RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileList files, ListBatchFiles(context, library));
+  return BuildJsonResponse({{"id", context.child_id},
+                            {"object", "vector_store.files_batch"},
+                            {"created_at", GetLibraryIdTime(context.child_id) / 1000},
+                            {"vector_store_id", context.id},
+                            {"status", "completed"},
+                            {"file_counts", FormatFileCounts(files)}});
+}
+
+ApiResult<HttpResponse> ListFilesOfBatch(RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(FileList files, ListBatchFiles(context, library));
+  return BuildFilteredList(context.GetRequest(), std::move(files), /*is_complete=*/true);
+}
+
+RouteResult CreateBatch(RequestContext& context) {
+  context.child_id = GenerateLibraryId("vsfb_");
+  const ApiResult<std::vector<FileInfo>> files = co_await AttachFiles(context, context.child_id);
+  if (!files) co_return std::unexpected(files.error());
+  co_return co_await RunOnLibrary(
+      context, [&](Library& library) { return RetrieveBatch(context, library); });
+}
+
+}  // namespace
+
+std::vector<Route> BuildMatterFileRoutes() {
+  const std::string files = "/v1/vector_stores/{id}/files";
+  const std::string batches = "/v1/vector_stores/{id}/file_batches";
+  return {{"POST", files, Access::kUser, CreateMatterFile, kMaxUploadBodyBytes},
+          BuildLibraryRoute("GET", files, ListMatterFiles),
+          BuildLibraryRoute("GET", files + "/{child_id}", RetrieveMatterFile),
+          BuildLibraryRoute("POST", files + "/{child_id}", UpdateMatterFile),
+          BuildLibraryRoute("DELETE", files + "/{child_id}", DeleteMatterFile),
+          {"GET", files + "/{child_id}/content", Access::kUser, SendMatterFileText},
+          {"POST", batches, Access::kUser, CreateBatch},
+          BuildLibraryRoute("GET", batches + "/{child_id}", RetrieveBatch),
+          BuildLibraryRoute("POST", batches + "/{child_id}/cancel", RetrieveBatch),
+          BuildLibraryRoute("GET", batches + "/{child_id}/files", ListFilesOfBatch)};
+}
+
+}  // namespace seqsplit

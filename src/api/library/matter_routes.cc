@@ -1,0 +1,207 @@
+// The routes that create, read, change and erase a matter, which is a vector store in OpenAI's
+// terms.
+
+#include "api/library/file_upload.h"
+#include "api/library/library_format.h"
+#include "api/people/people.h"
+#include "api/requests/generation_request.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr int64_t kDayMs = 86'400'000;
+
+Result<json::array_t> FormatReassignments(Library& library, const MatterEntry& matter) {
+  if (matter.reassignments.empty()) return {};
+  return library.GetClient().QueryRegistry(
+      [&](const RegistryReader& read_registry) -> Result<json::array_t> {
+        std::map<std::string, std::string> names;
+        for (const Person& person : ListPeople(read_registry))
+          names[person.keys.back().id] = person.keys.back().name;
+        json::array_t items;
+        for (const auto& [unix_ms, admin_id, person_id] : matter.reassignments) {
+          items.push_back({{"unix_ms", unix_ms},
+                           {"admin_id", admin_id},
+                           {"admin_name", names[admin_id]},
+                           {"person_id", person_id},
+                           {"person_name", names[person_id]}});
+        }
+        return items;
+      });
+}
+
+ApiResult<json> FormatMatter(Library& library, const MatterEntry& matter) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter.id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const json::array_t reassignments,
+                            FormatReassignments(library, matter));
+  size_t byte_count = 0;
+  int64_t last_active_unix_ms = matter.last_active_unix_ms;
+  for (const auto& [id, file] : table->files) {
+    byte_count += file->byte_count + file->text_byte_count;
+    last_active_unix_ms = std::max(last_active_unix_ms, file->created_unix_ms);
+  }
+  json object = {{"id", matter.id},
+                 {"object", "vector_store"},
+                 {"name", matter.name},
+                 {"description", matter.description},
+                 {"metadata", json::parse(matter.metadata_json)},
+                 {"created_at", matter.created_unix_ms / 1000},
+                 {"last_active_at", last_active_unix_ms / 1000},
+                 {"expires_after", nullptr},
+                 {"expires_at", nullptr},
+                 {"status", "completed"},
+                 {"usage_bytes", byte_count},
+                 {"file_counts", FormatFileCounts(SelectFiles(*table))},
+                 {"role", GetRoleName(matter.role)},
+                 {"reassignments", reassignments}};
+  if (const int64_t period_ms = matter.retention_ms; period_ms > 0) {
+    const json days = period_ms % kDayMs == 0 ? json(period_ms / kDayMs)
+                                              : json(static_cast<double>(period_ms) / kDayMs);
+    object["expires_after"] = {{"anchor", "last_active_at"}, {"days", days}};
+    object["expires_at"] = (last_active_unix_ms + period_ms) / 1000;
+  }
+  return object;
+}
+
+// The parameters of a creation or a change. An absent one keeps its value.
+struct MatterUpdate {
+  std::optional<std::string> name;
+  std::optional<std::string> description;
+  std::optional<std::string> metadata_json;
+  std::optional<int64_t> retention_ms;
+
+  MatterEntry ApplyTo(MatterEntry matter) const {
+    matter.name = name.value_or(matter.name);
+    matter.description = description.value_or(matter.description);
+    matter.metadata_json = metadata_json.value_or(matter.metadata_json);
+    matter.retention_ms = retention_ms.value_or(matter.retention_ms);
+    return matter;
+  }
+};
+
+ApiResult<int64_t> ParseRetentionMs(RequestFields& fields) {
+  constexpr double kMinDayCount = 0.00001;
+  constexpr double kMaxDayCount = 36'500;
+  const json* policy = fields.GetJson("expires_after");
+  if (policy == nullptr) return 0;
+  if (!policy->is_object() || !policy->contains("days") || (*policy)["days"].is_null()) {
+    fields.RejectValue("expires_after", "an object with 'anchor' and 'days'");
+    return 0;
+  }
+  RequestFields policy_fields(*policy, "expires_after");
+  policy_fields.RequireNeutralValue("anchor", json::array({"last_active_at"}));
+  const double day_count = policy_fields.GetNumber("days", kMinDayCount, kMaxDayCount).value_or(0);
+  SEQSPLIT_RETURN_IF_ERROR(policy_fields.Finish());
+  return std::llround(day_count * kDayMs);
+}
+
+ApiResult<MatterUpdate> ParseMatterUpdate(const json& body, RequestFields& fields) {
+  MatterUpdate update;
+  if (body.contains("name")) update.name = fields.GetLabel("name");
+  if (body.contains("description")) update.description = fields.GetLabel("description");
+  if (body.contains("metadata")) update.metadata_json = json(ParseUserMetadata(fields)).dump();
+  if (body.contains("expires_after")) {
+    SEQSPLIT_ASSIGN_OR_RETURN(update.retention_ms, ParseRetentionMs(fields));
+  }
+  return update;
+}
+
+ApiResult<HttpResponse> RetrieveMatter(RequestContext& context, Library& library) {
+  const auto find_matter = [&](const RegistryReader& read_registry) {
+    return FindMatter(read_registry, GetLibraryUser(context), context.id, MatterRole::kRead);
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const MatterEntry matter,
+                            library.GetClient().QueryRegistry(find_matter));
+  SEQSPLIT_ASSIGN_OR_RETURN(const json object, FormatMatter(library, matter));
+  return BuildJsonResponse(object);
+}
+
+// Creates the matter `context.id`, and returns the files that the request attaches to it.
+ApiResult<std::vector<FileInfo>> CreateEmptyMatter(const RequestContext& context,
+                                                   Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  SEQSPLIT_ASSIGN_OR_RETURN(const MatterUpdate update, ParseMatterUpdate(body, fields));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto attachments, ParseAttachments(fields));
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<FileInfo> files,
+                            FindAttachedFiles(context, library, attachments));
+  SEQSPLIT_ASSIGN_OR_RETURN(const LibraryTime time, library.ReadTime());
+  const LibraryUser user = GetLibraryUser(context);
+  const MatterEntry matter = update.ApplyTo({{.id = context.id, .created_unix_ms = time.unix_ms}});
+  SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
+      user.registry_key, [=](const RegistryReader& read_registry) {
+        return BuildMatterCreation(read_registry, user, matter, time);
+      }));
+  return files;
+}
+
+RouteResult CreateMatter(RequestContext& context) {
+  context.id = GenerateLibraryId(kMatterIdPrefix);
+  const auto create_matter = [&](Library& library) { return CreateEmptyMatter(context, library); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<FileInfo> files,
+                               co_await RunOnLibrary(context, create_matter));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(files,
+                               co_await CopyFiles(context, std::move(files), context.id, ""));
+  co_return co_await RunOnLibrary(
+      context, [&](Library& library) { return RetrieveMatter(context, library); });
+}
+
+ApiResult<HttpResponse> ListMatters(RequestContext& context, Library& library) {
+  constexpr int kDefaultLimit = 20;
+  const auto list_matters =
+      [&](const RegistryReader& read_registry) -> Result<std::vector<MatterEntry>> {
+    return ListMatterEntries(read_registry, GetLibraryUser(context));
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto matters, library.GetClient().QueryRegistry(list_matters));
+  std::vector<std::string_view> ids(matters.size());
+  std::ranges::transform(matters, ids.begin(), &MatterEntry::id);
+  const auto format_item = [&](size_t index) { return FormatMatter(library, matters[index]); };
+  SEQSPLIT_ASSIGN_OR_RETURN(const json page,
+                            FormatListPage(context.GetRequest(), ids, kDefaultLimit, format_item));
+  return BuildJsonResponse(page);
+}
+
+ApiResult<HttpResponse> UpdateMatter(RequestContext& context, Library& library) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  SEQSPLIT_ASSIGN_OR_RETURN(const MatterUpdate update, ParseMatterUpdate(body, fields));
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  SEQSPLIT_ASSIGN_OR_RETURN(const LibraryTime time, library.ReadTime());
+  const auto build_change = [update, time, user = GetLibraryUser(context), id = context.id](
+                                const RegistryReader& read_registry) -> Result<RegistryChange> {
+    SEQSPLIT_ASSIGN_OR_RETURN(const MatterEntry matter,
+                              FindMatter(read_registry, user, id, MatterRole::kEdit));
+    return RegistryChange{.writes = {BuildMatterWrite(read_registry, update.ApplyTo(matter), time)},
+                          .is_ordered = true};
+  };
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.GetClient().ChangeRegistry(context.principal.registry_key, build_change));
+  return RetrieveMatter(context, library);
+}
+
+ApiResult<HttpResponse> DeleteMatter(RequestContext& context, Library& library) {
+  const auto build_change = [user = GetLibraryUser(context), id = context.id](
+                                const RegistryReader& read_registry) -> Result<RegistryChange> {
+    SEQSPLIT_RETURN_IF_ERROR(FindMatter(read_registry, user, id, MatterRole::kEdit));
+    return BuildMatterErasure(id);
+  };
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.GetClient().ChangeRegistry(context.principal.registry_key, build_change));
+  return BuildJsonResponse(
+      {{"id", context.id}, {"object", "vector_store.deleted"}, {"deleted", true}});
+}
+
+}  // namespace
+
+std::vector<Route> BuildMatterRoutes() {
+  return {{"POST", "/v1/vector_stores", Access::kUser, CreateMatter},
+          BuildLibraryRoute("GET", "/v1/vector_stores", ListMatters),
+          BuildLibraryRoute("GET", "/v1/vector_stores/{id}", RetrieveMatter),
+          BuildLibraryRoute("POST", "/v1/vector_stores/{id}", UpdateMatter),
+          BuildLibraryRoute("DELETE", "/v1/vector_stores/{id}", DeleteMatter)};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,130 @@
+#include "library/blob_records.h"
+
+#include <algorithm>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "base/crypto.h"
+
+namespace seqsplit {
+
+using nlohmann::json;
+
+// These names are stored, so they never change.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileInfo, id, name, purpose, sha256, uploader_id,
+                                                attributes_json, batch_id, created_unix_ms,
+                                                byte_count, text_byte_count, token_count,
+                                                page_count, error_code, error_message, blob_id,
+                                                revision, first_readable_rotation, byte_part_ids,
+                                                text_part_ids)
+
+namespace {
+
+constexpr const char* kManifestListKey = "manifest";
+constexpr size_t kMaxPendingWriteCount = 2;
+
+// A backup reads records in the order of their IDs, and a manifest is written after its parts. Its
+// ID is below this and theirs are not, so a backup that has a manifest also has its parts.
+constexpr std::string_view kFirstPartId = "resp_1";
+
+// With a `turn_index`, the record belongs to no generation; see deletion_markers.h.
+json BuildApiMetadata(const FileInfo& file) {
+  return {{"metadata", {{"conversation", file.blob_id}, {"turn_index", "0"}}}};
+}
+
+// `part` is empty for a manifest.
+SharedHeader BuildHeader(const FileInfo& file, const json& api_metadata, std::string_view part) {
+  const auto header = std::make_shared<wire::ResponseHeader>();
+  header->set_principal(GetBlobPrincipal(file.owner_id));
+  header->set_created_unix_ms(file.created_unix_ms);
+  header->set_api_metadata(api_metadata.dump());
+  header->set_blob_part(std::string(part));
+  do {
+    header->set_nonce(GenerateRandomBytes(8));
+    header->set_response_id(ComputeResponseId(*header));
+  } while ((header->response_id() < kFirstPartId) != part.empty());
+  return header;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> WriteBlobParts(ClusterClient& client, const FileInfo& file,
+                                                std::string_view content) {
+  std::vector<std::string> part_ids;
+  std::deque<std::future<ClientEvent>> pending_writes;
+  while (!content.empty() || !pending_writes.empty()) {
+    if (content.empty() || pending_writes.size() == kMaxPendingWriteCount) {
+      SEQSPLIT_RETURN_IF_ERROR(client.WaitForEvent(std::move(pending_writes.front())));
+      pending_writes.pop_front();
+      continue;
+    }
+    const std::string_view part = content.substr(0, kBlobPartBytes);
+    content.remove_prefix(part.size());
+    const SharedHeader header = BuildHeader(file, BuildApiMetadata(file), part);
+    part_ids.push_back(header->response_id());
+    pending_writes.push_back(client.StartCall(StoreBlobCall{header}));
+  }
+  return part_ids;
+}
+
+Result<std::string> ReadBlobParts(ClusterClient& client, const FileInfo& file,
+                                  const std::vector<std::string>& part_ids) {
+  std::string content;
+  if (part_ids.size() > 1) content.reserve(part_ids.size() * kBlobPartBytes);
+  for (const std::string& part_id : part_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        const RecordRead part,
+        client.RunCall<RecordRead>(ReadRecordCall{part_id, GetBlobPrincipal(file.owner_id)}));
+    if (ComputeResponseId(*part.header) != part_id)
+      return MakeError(ErrorCode::kDataCorrupt, "Part {} of {} is damaged.", part_id, file.id);
+    content += part.header->blob_part();
+  }
+  return content;
+}
+
+Status WriteManifest(ClusterClient& client, FileInfo& file) {
+  json api_metadata = BuildApiMetadata(file);
+  api_metadata["metadata"]["file"] = file;
+  // Every store indexes its records by these two keys; see ParseListedMetadata.
+  api_metadata["prompt_time"]["prompt_key"] = kManifestListKey;
+  api_metadata["earlier_turns"]["first_message_key"] = file.id;
+  const SharedHeader header = BuildHeader(file, api_metadata, "");
+  SEQSPLIT_RETURN_IF_ERROR(client.RunCall<ChangeApplied>(StoreBlobCall{header}));
+  file.manifest_id = header->response_id();
+  return {};
+}
+
+Result<ManifestList> ListManifests(ClusterClient& client, const std::string& owner_id,
+                                   const std::string& file_id) {
+  // A list by first_message_key matches either key, and waits for a complete result.
+  ListRecordsCall call{.principal = GetBlobPrincipal(owner_id),
+                       .first_message_key = file_id.empty() ? kManifestListKey : file_id};
+  ManifestList list;
+  while (true) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const RecordsListed page, client.RunCall<RecordsListed>(call));
+    list.is_complete &= page.missing_nodes.empty();
+    for (const RecordListEntry& record : page.records) {
+      FileInfo file;
+      try {
+        json::parse(record.listed_metadata).at("metadata").at("file").get_to(file);
+      } catch (const json::exception&) {
+        return MakeError(ErrorCode::kDataCorrupt, "Manifest {} is invalid.", record.response_id);
+      }
+      file.owner_id = owner_id;
+      file.manifest_id = record.response_id;
+      if (file_id.empty() || file.id == file_id) list.manifests.push_back(std::move(file));
+    }
+    if (!page.is_truncated) break;
+    call.cursor_response_id = page.records.back().response_id;
+    call.cursor_created_unix_ms = page.records.back().created_unix_ms;
+  }
+  std::ranges::sort(list.manifests, {},
+                    [](const FileInfo& file) { return std::tie(file.revision, file.manifest_id); });
+  return list;
+}
+
+DeleteCall BuildBlobDeletion(const std::string& owner_id, const std::string& blob_id) {
+  return {.principal = GetBlobPrincipal(owner_id), .conversation = blob_id};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,54 @@
+#include "library/cluster_client.h"
+
+namespace seqsplit {
+
+std::future<ClientEvent> ClusterClient::StartCall(ClientCall call) {
+  const auto promise = std::make_shared<std::promise<ClientEvent>>();
+  std::future<ClientEvent> future = promise->get_future();
+  if (!is_stopped_) {
+    service_.StartCall(std::move(call),
+                       [promise](ClientEvent event) { promise->set_value(std::move(event)); });
+  }
+  return future;
+}
+
+Result<ClientEvent> ClusterClient::WaitForEvent(std::future<ClientEvent> event) const {
+  constexpr std::chrono::milliseconds kStopCheckInterval(100);
+  const auto make_stop_error = [] {
+    return MakeError(ErrorCode::kUnavailable, "This node is stopping.");
+  };
+  while (event.wait_for(kStopCheckInterval) != std::future_status::ready) {
+    if (is_stopped_) return make_stop_error();
+  }
+  try {
+    ClientEvent result = event.get();
+    if (auto* failure = std::get_if<CallFailed>(&result)) return std::unexpected(failure->error);
+    return result;
+  } catch (const std::future_error&) {  // The node has released the handler.
+    return make_stop_error();
+  }
+}
+
+Status ClusterClient::ChangeRegistry(std::string authorizing_key,
+                                     decltype(ChangeRegistryCall::build_change) build_change) {
+  SEQSPLIT_RETURN_IF_ERROR(RunCall<ChangeApplied>(
+      ChangeRegistryCall{std::move(authorizing_key), std::move(build_change)}));
+  return {};
+}
+
+RegistryReader ClusterClient::CreateRegistryReader(Status& status) {
+  return [this, &status](const std::string& key_prefix) -> RegistryEntries {
+    if (!status) return {};
+    Result<RegistryRead> read = RunCall<RegistryRead>(ReadRegistryCall{key_prefix});
+    if (read) return std::move(read->entries);
+    status = std::unexpected(read.error());
+    return {};
+  };
+}
+
+std::string ReadExactValue(const RegistryReader& read_registry, const std::string& key) {
+  const RegistryEntries entries = read_registry(key);
+  return entries.empty() || entries.front().first != key ? "" : entries.front().second;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <chrono>
+#include <mutex>
+#include <set>
+
+#include "library/cluster_client.h"
+#include "library/file_log.h"
+#include "library/library_reader.h"
+
+namespace seqsplit {
+
+// Caches each owner's FileTable. The nodes' change logs say which files to list again. Thread-safe.
+class FileTables {
+ public:
+  explicit FileTables(ClusterClient& client) : client_(client) {}
+
+  // Applies the change logs in this node's registry. Returns a number that grows with each change.
+  Result<uint64_t> ApplyChangeLogs();
+
+  // The result has the changes up to the latest ApplyChangeLogs.
+  Result<std::shared_ptr<const FileTable>> LoadTable(const std::string& owner_id);
+
+  // Drops the tables of all other matters, and those of people that have not been used lately.
+  void DropUnusedTables(const std::set<std::string>& matter_ids);
+
+  bool HasIncompleteTable() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct OwnerState {
+    std::mutex load_mutex;  // Precedes `mutex_`, which guards the other fields.
+    std::shared_ptr<const FileTable> table;
+    std::set<std::string> changed_file_ids;
+    bool needs_reload = true;
+    Clock::time_point reload_time;
+  };
+
+  void ApplyChangeLog(const std::vector<FileLogLine>& previous,
+                      const std::vector<FileLogLine>& log);
+  // Replaces the file with `file_id` in `table`, or adds all files if that is empty.
+  Status ListIntoTable(const std::string& owner_id, const std::string& file_id, FileTable& table);
+
+  ClusterClient& client_;
+  std::mutex log_mutex_;  // Orders the reads of the logs. Precedes `mutex_`.
+  RegistryEntries log_entries_;
+  uint64_t change_count_ = 0;
+  mutable std::mutex mutex_;
+  std::map<std::string, std::vector<FileLogLine>> logs_;  // By registry key.
+  std::set<std::string> deleted_blob_ids_;                // Of `logs_`.
+  std::map<std::string, std::shared_ptr<OwnerState>> owners_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "library/cluster_client.h"
+#include "library/file_log.h"
+#include "library/library_reader.h"
+
+namespace seqsplit {
+
+std::unexpected<Error> MakeUnknownFileError();
+std::unexpected<Error> MakeUnreachableFileError();
+
+// Adds and deletes files, so that each is either listed by every node or erased, also after a
+// failure or a crash. Thread-safe.
+class FileWriter {
+ public:
+  FileWriter(ClusterClient& client, std::string node_id)
+      : client_(client), node_id_(std::move(node_id)) {}
+
+  // Logs the write, runs `write_records`, whose last record is a manifest of `file`, and announces
+  // the change. The first step checks the key and the role of `user`.
+  Status WriteFile(const LibraryUser& user, const FileInfo& file,
+                   const std::function<Status()>& write_records);
+
+  Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
+                    const std::string& file_id);
+
+  Status AnnounceUnknownChanges();
+
+  // True if any node has logged a write of the blob, so that it can still be erased as unfinished.
+  Result<bool> IsWriteLogged(const std::string& blob_id);
+
+  // Ends the logged writes of this node that no longer run, and those of removed nodes. It
+  // announces a blob that has a manifest, and erases any other.
+  Status FinishInterruptedWrites();
+
+ private:
+  Status FinishWrite(const std::string& write_log_key, const FileLogLine& line);
+  bool IsRunning(const std::string& change_id);
+
+  ClusterClient& client_;
+  const std::string node_id_;
+  std::mutex mutex_;
+  std::set<std::string> running_change_ids_;
+};
+
+}  // namespace seqsplit

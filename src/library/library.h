@@ -1,0 +1,86 @@
+#pragma once
+
+#include <list>
+#include <string_view>
+#include <thread>
+
+#include "library/file_tables.h"
+#include "library/file_writer.h"
+#include "library/matter_registry.h"
+
+namespace seqsplit {
+
+inline constexpr size_t kMaxOwnerFileCount = 50'000;
+
+// Returns `prefix` and 24 hexadecimal digits: the time in 11, and 13 random ones. Lists are in the
+// order of these IDs, so their cursor can be a deleted item.
+std::string GenerateLibraryId(std::string_view prefix);
+// Returns the Unix time in milliseconds of a result of GenerateLibraryId.
+int64_t GetLibraryIdTime(const std::string& id);
+
+// One node's access to the matters and files of its cluster. The rules of LibraryReader apply to
+// every function. Those with a `user` need the role kEdit in a matter that they change.
+class Library final : public LibraryReader {
+ public:
+  // `service` must exist until StopCalls has returned.
+  Library(ClusterService& service, std::string node_id);
+  ~Library() override { StopCalls(); }
+
+  // Makes every running and later call fail with kUnavailable.
+  void StopCalls();
+
+  Result<Matter> CheckAccess(const LibraryUser& user, const std::string& matter_id,
+                             MatterRole required_role) override;
+  Result<std::vector<Matter>> ListMatters(const LibraryUser& user) override;
+  Result<FileInfo> FindFile(const LibraryUser& user, const std::string& file_id) override;
+  Result<std::vector<Matter>> ListAllMatters() override;
+  Result<std::shared_ptr<const FileTable>> ListFiles(const std::string& owner_id) override;
+  Result<FileText> ReadText(const FileInfo& file) override;
+  Result<std::string> ReadBytes(const FileInfo& file) override;
+  std::shared_ptr<void> WatchChanges(std::function<void()> listener) override;
+
+  // Returns the uploads outside any matter that the key of `user` opens.
+  Result<FileTable> ListOwnFiles(const LibraryUser& user);
+
+  // Returns the stored file once two machines have it, and every node lists it. `file` needs
+  // `owner_id`, which is a matter's or that of `user`, and `name`. Without an `id` it gets a new
+  // one. If the owner has that ID already, only the attributes and the batch ID are changed.
+  // `text` is a result of BuildFileText, or empty.
+  Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
+                             const FileText& text);
+
+  // Gives a file of `file.owner_id` the attributes and any batch ID of `file`. Fails with
+  // kNotFound.
+  Result<FileInfo> UpdateFile(const LibraryUser& user, const FileInfo& file);
+
+  // True if a write of `file` has not ended, so that it can still be erased as interrupted.
+  Result<bool> IsBeingWritten(const FileInfo& file) { return writer_.IsWriteLogged(file.blob_id); }
+
+  // Erases one owner's copy, and the contexts that were cached from it. Fails with kNotFound.
+  Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
+                    const std::string& file_id);
+
+  // Restarts the matter's retention period. It must precede each write of a record in the matter.
+  Status RecordActivity(const std::string& matter_id);
+
+  // Makes every node list all files again.
+  Status AnnounceMerge() { return writer_.AnnounceUnknownChanges(); }
+
+  Result<LibraryTime> ReadTime();
+  ClusterClient& GetClient() { return client_; }
+
+ private:
+  Status PrepareWrite(const LibraryUser& user, const std::string& owner_id);
+  Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);
+  void RunMaintenance(const std::stop_token& stop_token);
+  Status EraseExpiredMatters(const std::vector<MatterEntry>& matters);
+
+  ClusterClient client_;
+  FileTables tables_{client_};
+  FileWriter writer_;
+  std::mutex listener_mutex_;
+  std::list<std::function<void()>> listeners_;
+  std::jthread maintenance_thread_;
+};
+
+}  // namespace seqsplit

@@ -1,0 +1,135 @@
+#pragma once
+
+// What an indexer or a route reads of the library: matters and their files.
+// See docs/internals/library.md.
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/library_keys.h"
+
+namespace seqsplit {
+
+enum class MatterRole : uint8_t { kRead, kEdit };
+
+// A person with one of their keys. The fields are as in Principal.
+struct LibraryUser {
+  std::string person_id;
+  int first_readable_rotation = 0;
+  std::string registry_key;
+};
+
+struct Matter {
+  std::string id;  // "vs_" and 24 hexadecimal digits.
+  std::string name;
+  std::string description;
+  std::string metadata_json = "{}";
+  int64_t created_unix_ms = 0;
+  int64_t retention_ms = 0;  // From the last activity to the erasure. 0 is unlimited.
+  int64_t last_active_unix_ms = 0;
+  MatterRole role = MatterRole::kRead;  // Of the user for whom it was read, if any.
+};
+
+enum class TextRangeType : uint8_t { kPage, kComment, kDeletion, kInsertion };
+
+// The bytes [begin, end) of a file's text. The range of a comment or change includes its notation.
+struct TypedRange {
+  TextRangeType type = TextRangeType::kPage;
+  size_t begin = 0;
+  size_t end = 0;
+
+  bool operator==(const TypedRange&) const = default;
+};
+
+struct FileText {
+  std::string text;                // As in Document.
+  std::vector<TypedRange> ranges;  // By type, then by position. The nth kPage range is page n.
+  std::vector<std::string> warnings;
+};
+
+// The bytes, text and name of an ID never change, and are the same under each of its owners.
+struct FileInfo {
+  std::string id;        // "file-" and 24 hexadecimal digits.
+  std::string owner_id;  // A matter's ID, or a person's for an upload outside any matter.
+  std::string name;
+  std::string purpose = "assistants";
+  std::string sha256;  // Of the bytes, in hexadecimal.
+  std::string uploader_id;
+  std::string attributes_json = "{}";
+  std::string batch_id;
+  int64_t created_unix_ms = 0;
+  size_t byte_count = 0;
+  size_t text_byte_count = 0;  // 0 if the file has no text, so there is nothing to index.
+  size_t token_count = 0;      // With the model at the time of the upload.
+  int page_count = 0;
+  std::string error_code;  // These two are set if the conversion failed.
+  std::string error_message;
+
+  // The remaining fields locate the file's records.
+  std::string blob_id;
+  std::string manifest_id;
+  int revision = 0;
+  int first_readable_rotation = 0;
+  std::vector<std::string> byte_part_ids;
+  std::vector<std::string> text_part_ids;
+};
+
+// An immutable snapshot of one owner's files.
+struct FileTable {
+  std::map<std::string, std::shared_ptr<const FileInfo>> files;  // By ID.
+  bool is_complete = true;  // False if further files can be on unreachable nodes.
+};
+
+// Every function blocks, and is thread-safe. None may run on the core's thread or on an I/O thread.
+// After the check of a request's key, results include every change that was confirmed before that
+// request. A failure with kUnavailable is transient.
+class LibraryReader {
+ public:
+  virtual ~LibraryReader() = default;
+
+  // Fails with kNotFound unless `user` is a member, exactly as for an unknown ID, and with
+  // kPermissionDenied if `required_role` is kEdit and the member only reads.
+  virtual Result<Matter> CheckAccess(const LibraryUser& user, const std::string& matter_id,
+                                     MatterRole required_role) = 0;
+
+  // Returns the matters of which `user` is a member, newest first.
+  virtual Result<std::vector<Matter>> ListMatters(const LibraryUser& user) = 0;
+
+  // Searches the matters of `user`, and then their own uploads. Fails with kNotFound.
+  virtual Result<FileInfo> FindFile(const LibraryUser& user, const std::string& file_id) = 0;
+
+  // The functions below check no access.
+
+  // A matter that a successful result lacks has been erased.
+  virtual Result<std::vector<Matter>> ListAllMatters() = 0;
+
+  // Returns the same pointer, without a network round trip, until a file of `owner_id` changes.
+  virtual Result<std::shared_ptr<const FileTable>> ListFiles(const std::string& owner_id) = 0;
+
+  // Both fail with kNotFound if `file` has been deleted.
+  virtual Result<FileText> ReadText(const FileInfo& file) = 0;
+  virtual Result<std::string> ReadBytes(const FileInfo& file) = 0;
+
+  // Calls `listener`, which must not block, within about a second after a matter or a file has been
+  // added, changed or erased through any node. The calls end when the result is destroyed.
+  [[nodiscard]] virtual std::shared_ptr<void> WatchChanges(std::function<void()> listener) = 0;
+};
+
+// Returns the ResponseHeader::context_tags of a prompt that contains text of `file`. Its cached
+// context is then erased with the file, and with its owner.
+inline std::vector<std::string> ListContextTags(const FileInfo& file) {
+  return {file.owner_id, file.owner_id + "/" + file.id};
+}
+
+// Returns the text that replaces a request's file part. `name` can be empty.
+inline std::string FormatFilePart(const std::string& name, const std::string& text) {
+  // Parts are joined with one newline, so a blank line follows the document, as on the page.
+  return (name.empty() ? "" : "Document: " + name + "\n\n") + text + "\n";
+}
+
+}  // namespace seqsplit

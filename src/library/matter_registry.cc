@@ -1,0 +1,160 @@
+#include "library/matter_registry.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cluster/merge/merge_rules.h"
+#include "library/cluster_client.h"
+
+namespace seqsplit {
+
+using nlohmann::json;
+
+// These names are stored, so they never change.
+NLOHMANN_JSON_SERIALIZE_ENUM(MatterRole, {{MatterRole::kRead, "read"}, {MatterRole::kEdit, "edit"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reassignment, unix_ms, admin_id, person_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MatterEntry, id, name, description, metadata_json,
+                                                created_unix_ms, retention_ms, last_active_unix_ms,
+                                                last_active_cluster_time_ms, restore_version,
+                                                reassignments)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MatterMember, person_id, matter_id, role,
+                                                first_readable_rotation)
+
+namespace {
+
+template <typename Entry>
+std::optional<Entry> ParseEntry(const std::string& value) {
+  if (value.empty()) return std::nullopt;
+  try {
+    return json::parse(value).get<Entry>();
+  } catch (const json::exception&) {
+    return std::nullopt;
+  }
+}
+
+template <typename Entry>
+std::vector<Entry> ParseEntries(const RegistryEntries& entries) {
+  std::vector<Entry> parsed_entries;
+  for (const auto& [key, value] : entries) {
+    if (auto entry = ParseEntry<Entry>(value)) parsed_entries.push_back(*std::move(entry));
+  }
+  return parsed_entries;
+}
+
+std::vector<MatterEntry> ParseMatters(const RegistryEntries& entries) {
+  std::vector<MatterEntry> matters = ParseEntries<MatterEntry>(entries);
+  std::ranges::reverse(matters);
+  return matters;
+}
+
+std::string ReadRestoreVersion(const RegistryReader& read_registry) {
+  const RegistryEntries restores = read_registry(kRestoreKeyPrefix);
+  return restores.empty() ? "" : restores.back().second;
+}
+
+// An activity within this time after the last written one is not written.
+int64_t GetActivityIntervalMs(const Matter& matter) {
+  constexpr int64_t kMaxIntervalMs = 3'600'000;
+  return std::min(matter.retention_ms / 16, kMaxIntervalMs);
+}
+
+}  // namespace
+
+std::unexpected<Error> MakeUnknownMatterError() {
+  return MakeError(ErrorCode::kNotFound, "You are a member of no matter with this ID.");
+}
+
+Result<MatterEntry> FindMatter(const RegistryReader& read_registry, const std::string& matter_id) {
+  auto matter =
+      ParseEntry<MatterEntry>(ReadExactValue(read_registry, kMatterKeyPrefix + matter_id));
+  if (!matter) return MakeUnknownMatterError();
+  return *std::move(matter);
+}
+
+Result<MatterEntry> FindMatter(const RegistryReader& read_registry, const LibraryUser& user,
+                               const std::string& matter_id, MatterRole required_role) {
+  const auto member = ParseEntry<MatterMember>(
+      ReadExactValue(read_registry, FormatMemberKey(user.person_id, matter_id)));
+  if (!member || !member->AcceptsKey(user.first_readable_rotation)) return MakeUnknownMatterError();
+  SEQSPLIT_ASSIGN_OR_RETURN(MatterEntry matter, FindMatter(read_registry, matter_id));
+  if (member->role < required_role) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "This request needs the role 'edit' in the matter; yours is 'read'.");
+  }
+  matter.role = member->role;
+  return matter;
+}
+
+std::vector<MatterEntry> ListMatterEntries(const RegistryReader& read_registry) {
+  return ParseMatters(read_registry(kMatterKeyPrefix));
+}
+
+std::vector<MatterEntry> ListMatterEntries(const RegistryReader& read_registry,
+                                           const LibraryUser& user) {
+  std::map<std::string, MatterRole> roles_by_key;
+  for (const MatterMember& member :
+       ParseEntries<MatterMember>(read_registry(FormatMemberKey(user.person_id, "")))) {
+    if (member.AcceptsKey(user.first_readable_rotation))
+      roles_by_key[kMatterKeyPrefix + member.matter_id] = member.role;
+  }
+  RegistryEntries entries = read_registry(kMatterKeyPrefix);
+  std::erase_if(entries, [&](const auto& entry) { return !roles_by_key.contains(entry.first); });
+  std::vector<MatterEntry> matters = ParseMatters(entries);
+  for (MatterEntry& matter : matters) matter.role = roles_by_key[kMatterKeyPrefix + matter.id];
+  return matters;
+}
+
+std::vector<MatterMember> ListMatterMembers(const RegistryReader& read_registry) {
+  return ParseEntries<MatterMember>(read_registry(kMemberKeyPrefix));
+}
+
+WriteRegistryCall BuildMatterWrite(const RegistryReader& read_registry, MatterEntry matter,
+                                   LibraryTime time) {
+  matter.last_active_unix_ms = time.unix_ms;
+  matter.last_active_cluster_time_ms = time.cluster_time_ms;
+  matter.restore_version = ReadRestoreVersion(read_registry);
+  return {kMatterKeyPrefix + matter.id, json(matter).dump()};
+}
+
+WriteRegistryCall BuildMemberWrite(const MatterMember& member) {
+  return {FormatMemberKey(member.person_id, member.matter_id), json(member).dump()};
+}
+
+Result<RegistryChange> BuildMatterCreation(const RegistryReader& read_registry,
+                                           const LibraryUser& user, const MatterEntry& matter,
+                                           LibraryTime time) {
+  const size_t matter_count = std::ranges::count_if(
+      read_registry(kMatterKeyPrefix), [](const auto& entry) { return !entry.second.empty(); });
+  if (matter_count >= kMaxMatterCount)
+    return MakeError(ErrorCode::kLimitExceeded, "The cluster has the maximum of {} matters.",
+                     kMaxMatterCount);
+  const MatterMember editor{user.person_id, matter.id, MatterRole::kEdit,
+                            user.first_readable_rotation};
+  return RegistryChange{
+      .writes = {BuildMatterWrite(read_registry, matter, time), BuildMemberWrite(editor)},
+      .is_ordered = true};
+}
+
+// The value is no tombstone and the members stay, so that a restored cluster which has continued
+// the matter keeps it in a merge.
+RegistryChange BuildMatterErasure(const std::string& matter_id) {
+  return {.writes = {{kMatterKeyPrefix + matter_id, ""}},
+          .purged_principals = {matter_id},
+          .is_ordered = true,
+          .erased_context_tags = {matter_id}};
+}
+
+bool IsActivityWriteDue(const RegistryReader& read_registry, const MatterEntry& matter,
+                        LibraryTime time) {
+  const int64_t idle_ms = time.cluster_time_ms - matter.last_active_cluster_time_ms;
+  return (matter.retention_ms > 0 && idle_ms >= GetActivityIntervalMs(matter)) ||
+         matter.restore_version != ReadRestoreVersion(read_registry);
+}
+
+bool IsMatterExpired(const MatterEntry& matter, LibraryTime time) {
+  const int64_t idle_ms = std::min(time.unix_ms - matter.last_active_unix_ms,
+                                   time.cluster_time_ms - matter.last_active_cluster_time_ms);
+  return matter.retention_ms > 0 && idle_ms >= matter.retention_ms + GetActivityIntervalMs(matter);
+}
+
+}  // namespace seqsplit

@@ -7,6 +7,8 @@ Deleting a conversation also covered every greater value, whose records the key 
 
 **Rejected.** Renumbering at the merge: the value is in each record's metadata, conversation hash and generation ID.
 
-**Limit.** Generation IDs hold 16 of the bits. For one pair in 64,536 of keys from different restored clusters, "delete all" also covers the other key's records of that person.
+**Second cause.** Generation IDs held only 16 of the bits, so for one pair of keys in 64,536, "delete all" also covered the other key's records.
+They now hold all 31, so a key deletes exactly the records that it opens. That leaves 29 random bits, and an ID that the catalog knows is drawn again.
+The value cannot be in the generation's catalog entry instead, because a holder rebuilds a lost entry from the ID alone.
 
-**Test.** `test_key_without_a_handover_opens_no_record_of_another_restore`.
+**Tests.** `test_key_without_a_handover_opens_no_record_of_another_restore`, `EmptyIdErasesNoRecordOfAScopeThatDiffersInOneBit`.

@@ -13,19 +13,16 @@ namespace seqsplit {
 namespace {
 
 // Returns the first_readable_rotation of a key without a handover. A restored cluster does not know
-// the values in the clusters that can be merged into it, so it draws a random one. The low 16 bits,
-// which generation IDs have, differ from the first cluster's counts and from those of `person`.
+// the values in the clusters that can be merged into it, so it draws a random one, which differs
+// from the first cluster's counts and from the values of `person`.
 int SelectRecordScope(const RegistryReader& read_registry, const Person& person,
                       int rotation_count) {
   if (read_registry(kRestoreKeyPrefix).empty()) return rotation_count;
-  constexpr uint16_t kReservedRotationCount = 1000;
+  constexpr int kMinRandomScope = 1 << 20;
   while (true) {
     const auto scope = static_cast<int>(GenerateRandomNumber() >> 33);
-    const auto low_bits = static_cast<uint16_t>(scope);
-    const auto has_low_bits = [&](const Principal& key) {
-      return static_cast<uint16_t>(key.first_readable_rotation) == low_bits;
-    };
-    if (low_bits >= kReservedRotationCount && std::ranges::none_of(person.keys, has_low_bits))
+    if (scope >= kMinRandomScope &&
+        std::ranges::count(person.keys, scope, &Principal::first_readable_rotation) == 0)
       return scope;
   }
 }

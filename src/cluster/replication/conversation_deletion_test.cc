@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/catalog.h"
+#include "cluster/listed_metadata.h"
 #include "cluster/predecessors.h"
 #include "cluster/replication/test_cluster.h"
 
@@ -69,6 +70,23 @@ TEST(ConversationDeletionTest, EmptyIdErasesOnlyEarlierRecordsWithoutAConversati
     EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
   }
   EXPECT_THAT(cluster.ListHolders(kept_id), SizeIs(3));
+}
+
+TEST(ConversationDeletionTest, EmptyIdErasesNoRecordOfAScopeThatDiffersInOneBit) {
+  constexpr int kDeletedScope = 5000;
+  TestCluster cluster(3);
+  const auto create_record = [&](int scope) {
+    cluster.api_metadata = fmt::format(R"({{"first_readable_rotation":{}}})", scope);
+    return cluster.CreateClosedRecord(0, 2);
+  };
+  std::vector<std::string> kept_ids = {create_record(0)};
+  for (int bit = 0; bit < 31; ++bit) kept_ids.push_back(create_record(kDeletedScope ^ (1 << bit)));
+  const std::string deleted_id = create_record(kDeletedScope);
+  const DeleteCall call{.principal = "ann",
+                        .conversation = FormatScopedConversation({"", kDeletedScope})};
+  ASSERT_EQ(GetErrorCode(cluster.Call(1, call)), std::nullopt);
+  EXPECT_THAT(cluster.ListHolders(deleted_id), IsEmpty());
+  for (const std::string& id : kept_ids) EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
 }
 
 void DeleteRecordsWithoutConversation(TestCluster& cluster, int index) {

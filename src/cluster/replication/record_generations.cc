@@ -16,12 +16,32 @@ constexpr int64_t kMaxGenerationDurationMs = std::chrono::days(7) / std::chrono:
 // Shorter than the time after which a hung store counts as failed, and than a request waits.
 constexpr Duration kStorageTimeout = std::chrono::milliseconds(1200);
 
-// These bits of a generation ID have the first_readable_rotation of the generation's records.
-constexpr int kRotationShift = 48;
-constexpr uint64_t kRotationMask = ~uint64_t{0} << kRotationShift;
+// Unless the first_readable_rotation of a generation's records is 0, all its 31 bits are the
+// highest of the generation's ID. The lowest 4 bits then differ from those of every other ID.
+constexpr int kRotationShift = 33;
+constexpr uint64_t kRotationMask = (~uint64_t{0} << kRotationShift) | 0b1111;
 
 uint64_t EncodeRotation(int first_readable_rotation) {
-  return static_cast<uint64_t>(first_readable_rotation) << kRotationShift;
+  return (static_cast<uint64_t>(first_readable_rotation) << kRotationShift) | 0b1100;
+}
+
+bool HasMarker(const Catalog& catalog, const std::string& principal, uint64_t generation_id) {
+  return catalog.IsDeleted(FormatConversationKey(principal, generation_id)) ||
+         catalog.IsDeleted(
+             FormatConversationKey(principal, generation_id + kProgramConversationsHash));
+}
+
+// An ID with a rotation has only 29 random bits, so one that the catalog knows is drawn again.
+uint64_t DrawGenerationId(ReplicationContext& context, const std::string& principal,
+                          int first_readable_rotation) {
+  while (true) {
+    uint64_t id = MakeGenerationId(context.random());
+    if (first_readable_rotation > 0)
+      id = (id & ~kRotationMask) | EncodeRotation(first_readable_rotation);
+    const wire::CatalogEntry* entry =
+        context.catalog.Find(wire::CatalogEntry::GENERATION, FormatGenerationKey(principal, id));
+    if (entry == nullptr && !HasMarker(context.catalog, principal, id)) return id;
+  }
 }
 
 // The generation of all records below the restore version, also those of clusters that no input of
@@ -162,8 +182,7 @@ uint64_t RecordGenerations::SelectGeneration(const wire::ResponseHeader& header)
   if (listed.conversation_hash != 0 && listed.has_turn_index) return 0;
   uint64_t& id = open_ids_[{header.principal(), listed.first_readable_rotation}];
   if (AcceptsRecord(id, header)) return id;
-  id = (MakeGenerationId(context_.random()) & ~kRotationMask) |
-       EncodeRotation(listed.first_readable_rotation);
+  id = DrawGenerationId(context_, header.principal(), listed.first_readable_rotation);
   if (unconfirmed_entries_.empty()) wait_start_time_ = context_.core.now;
   unconfirmed_entries_[id] = BuildGenerationEntry(context_, header.principal(), id);
   context_.catalog.MergeEntry(unconfirmed_entries_[id]);
@@ -183,9 +202,7 @@ bool RecordGenerations::AcceptsRecord(uint64_t generation_id,
   return retention_ms == SelectOriginalRetentionMs(context_, principal) &&
          context_.clock.GetTimeMs() <= entry->version() &&
          header.created_unix_ms() <= entry->record_created_unix_ms() &&
-         !catalog.IsDeleted(FormatConversationKey(principal, generation_id)) &&
-         !catalog.IsDeleted(
-             FormatConversationKey(principal, generation_id + kProgramConversationsHash));
+         !HasMarker(catalog, principal, generation_id);
 }
 
 void RecordGenerations::Poll() {

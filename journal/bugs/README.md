@@ -384,3 +384,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A standby waited forever for a span that its source had only in part](partial-span-at-the-source.md)
 - [A restricted person's context reached a worker through their group](restricted-context-reached-a-worker.md)
 - [A worker with a memory error failed every task](worker-kept-a-memory-error.md)
+- [Decode outran the event loop](decode-outran-the-event-loop.md)

@@ -68,6 +68,14 @@ class Executor::Loop {
     wakeup_.notify_one();
   }
 
+  void RetainEvent() { ++retained_event_count_; }
+
+  void ReleaseEvent() {
+    if (--retained_event_count_ != kMaxRetainedEventCount) return;
+    const std::lock_guard lock(mutex_);
+    wakeup_.notify_one();
+  }
+
   Status GetMemoryStatus() const { return scheduler_.GetMemoryStatus(); }
 
  private:
@@ -79,9 +87,17 @@ class Executor::Loop {
     pause_budget_.RecordPause(start_time, PauseBudget::Clock::now());
   }
 
+  void WaitForConsumer() {
+    const auto has_capacity = [this] { return retained_event_count_ <= kMaxRetainedEventCount; };
+    if (has_capacity()) return;
+    std::unique_lock lock(mutex_);
+    wakeup_.wait(lock, [&] { return has_capacity() || is_stopping_; });
+  }
+
   void Run() {
     std::vector<ExecutorCommand> commands;
     while (true) {
+      WaitForConsumer();
       const bool made_progress = scheduler_.RunNextStage();
       if (made_progress && !has_commands_) continue;
       std::optional<DraftSettings> draft_settings;
@@ -114,6 +130,7 @@ class Executor::Loop {
   std::atomic<bool> has_commands_ = false;
   std::atomic<bool> has_urgent_commands_ = false;
 
+  std::atomic<int> retained_event_count_ = 0;
   TaskScheduler scheduler_;
   std::thread thread_;
 };
@@ -135,6 +152,10 @@ std::shared_ptr<void> Executor::AcquirePause() {
 void Executor::SetDraftSettings(DraftSettings settings) {
   loop_->SetDraftSettings(std::move(settings));
 }
+
+void Executor::RetainEvent() { loop_->RetainEvent(); }
+
+void Executor::ReleaseEvent() { loop_->ReleaseEvent(); }
 
 void Executor::Submit(ExecutorCommand command) { loop_->Submit(std::move(command)); }
 

@@ -35,6 +35,13 @@ class Executor {
   // submits only tasks that it has reserved memory for, and their chunks.
   void Submit(ExecutorCommand command);
 
+  // A consumer that queues events calls RetainEvent from `on_event`, and ReleaseEvent when it has
+  // handled that event. No stage starts while over kMaxRetainedEventCount events are retained, so
+  // decode cannot outrun the consumer. Thread-safe.
+  static constexpr int kMaxRetainedEventCount = 512;
+  void RetainEvent();
+  void ReleaseEvent();
+
   // Leaves the CPUs to a passage selection until the result is destroyed, within the limits of a
   // PauseBudget. The executor must outlive the result. Thread-safe, and never waits.
   std::shared_ptr<void> AcquirePause();

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <atomic>
+#include <thread>
 
 #include "engine/executor_test_support.h"
 
@@ -239,6 +241,27 @@ TEST(ExecutorTest, BlockedAndStoppedTasksDoNotAffectOthers) {
   ASSERT_TRUE(harness.RunUntilEnded(3));
   EXPECT_EQ(harness.tokens[3], GenerateReferenceTokens(*header));
   EXPECT_EQ(harness.statuses.size(), 1);
+}
+
+TEST(ExecutorTest, DecodeDoesNotOutrunTheConsumerOfItsEvents) {
+  constexpr int kTokenCount = 2 * Executor::kMaxRetainedEventCount;
+  std::atomic<int> event_count = 0;
+  std::atomic<bool> has_ended = false;
+  Executor executor(GetTestModel(), 1, [&](const ExecutorEvent& event) {
+    executor.RetainEvent();
+    if (std::holds_alternative<TaskEnded>(event)) has_ended = true;
+    ++event_count;
+  });
+  executor.Submit(StartTask{1, BuildHeader(BuildPlan({10}), kTokenCount), {0, 10}, {}, true});
+  int released_count = 0;
+  while (!has_ended) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    const int retained_count = event_count - released_count;
+    // The last stage can add a step's tokens and a block's chunks.
+    ASSERT_LE(retained_count, Executor::kMaxRetainedEventCount + 64);
+    for (int index = 0; index < retained_count; ++index, ++released_count) executor.ReleaseEvent();
+  }
+  EXPECT_GT(event_count, kTokenCount);
 }
 
 TEST(ExecutorTest, LowerPriorityValuePreemptsRunningPrefill) {

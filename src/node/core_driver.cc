@@ -41,7 +41,11 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
                   [this](SpanFileEvent event) { PostInput(std::move(event)); }),
       executor_(
           dependencies_.model, dependencies_.settings.thread_count,
-          [this](ExecutorEvent event) { PostInput(std::move(event)); }, engine_reserve_bytes) {
+          [this](ExecutorEvent event) {
+            executor_.RetainEvent();
+            PostInput(std::move(event));
+          },
+          engine_reserve_bytes) {
   calls_.PublishSettings(core_.GetSettings());
   dependencies_.network.SubscribeToMessages(
       [this](const NodeId& sender, wire::PeerMessage& message, const SharedBytes& attachment) {
@@ -57,6 +61,7 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
 
 void CoreDriver::ApplyInput(CoreInput input) {
   Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadWallClockMs());
+  if (std::holds_alternative<ExecutorEvent>(input)) executor_.ReleaseEvent();
   if (core_.GetMembership().GetMemberListHash() != member_list_hash_ ||
       core_.GetRegistryRevision() != registry_revision_ || core_.HasLease() != trust_.has_lease) {
     SynchronizeMembers();

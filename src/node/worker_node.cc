@@ -71,7 +71,10 @@ class WorkerNode {
       setpriority(PRIO_PROCESS, gettid(), kComputeNiceValue);
       executor_.emplace(
           model, settings_.thread_count,
-          [this](ExecutorEvent event) { inputs_.PostInput(std::move(event)); },
+          [this](ExecutorEvent event) {
+            executor_->RetainEvent();
+            inputs_.PostInput(std::move(event));
+          },
           memory_budget.engine_reserve_bytes);
       host_monitor_ =
           StartHostMonitor(settings_, metrics_,
@@ -86,6 +89,7 @@ class WorkerNode {
   }
 
   void ApplyInput(CoreInput input) {
+    if (std::holds_alternative<ExecutorEvent>(input)) executor_->ReleaseEvent();
     Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock());
     for (ExecutorCommand& command : outbox.executor_commands) executor_->Submit(std::move(command));
     for (OutgoingMessage& message : outbox.messages) SendCoreMessage(*network_, std::move(message));

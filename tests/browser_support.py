@@ -74,6 +74,14 @@ class Page:
         self.find("textarea")
         self.browser.execute_script(DROP_SCRIPT, name, base64.b64encode(file_bytes).decode())
 
+    def download_file(self, selector, path):
+        """Clicks `selector`, and returns `path` once the browser has saved that file."""
+        behavior = {"behavior": "allow", "downloadPath": str(path.parent)}
+        self.browser.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+        self.find(selector).click()
+        wait_until(lambda: path.exists() and path.stat().st_size > 0)
+        return path
+
     def ask_question(self, question, token_count=30):
         self.browser.execute_script("window.tokenCount = arguments[0]", token_count)
         self.find("textarea").send_keys(question, Keys.ENTER)

@@ -1,1 +1,2 @@
-seqsplit_add_module(extraction DEPENDS seqsplit_calibration seqsplit_citations seqsplit_documents)
+seqsplit_add_module(extraction DEPENDS seqsplit_calibration seqsplit_citations seqsplit_documents
+                                       seqsplit_exports)

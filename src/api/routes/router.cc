@@ -6,6 +6,7 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <typeinfo>
 
+#include "api/comparison/export_routes.h"
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
@@ -219,7 +220,7 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
        {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
         BuildDocumentRoutes(), BuildFileRoutes(), BuildMatterRoutes(), BuildMatterFileRoutes(),
         BuildMemberRoutes(), BuildStatusRoutes(), BuildPageRoutes(), BuildMergeRoutes(),
-        BuildBackupRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
+        BuildBackupRoutes(), BuildExportRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

@@ -152,6 +152,12 @@ export class ClusterClient {
     return this.#runWithFailover(run, { signal, onBusy });
   }
 
+  /** As requestJson, for a reply that is a file. */
+  requestBlob(method, path, body, signal) {
+    const run = async (attempt) => (await attempt.send(method, path, body)).blob();
+    return this.#runWithFailover(run, { signal });
+  }
+
   /**
    * Sends a change to one node, once, because it can take effect even if its reply is lost or late.
    * `onReply` runs before another request can report a rejected key, so it can replace `apiKey`.

@@ -5,7 +5,7 @@ import { generateId, waitForDelay } from "./client.js";
 import { buildMessage, decodeMetadata, encodeMetadata, readTurns } from "./conversation_format.js";
 import { DocumentViewer } from "./document_viewer.js";
 import { createElement, createNotice, getElement, submitOnEnter } from "./dom.js";
-import { exportConversation } from "./export.js";
+import { exportConversation, exportTurn } from "./export.js";
 import { createOriginNotice } from "./failover_notice.js";
 import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
@@ -28,6 +28,8 @@ function buildInput(earlierTurns, turn) {
   ]);
   return { input: messages.slice(0, -1), previous_response_id: previousId };
 }
+
+const getExportTitle = (turns) => listDocuments(turns)[0]?.name ?? "Conversation";
 
 export class Conversation {
   id = generateId();
@@ -243,7 +245,13 @@ export class Conversation {
     const button = Object.assign(this.find(".export"), { disabled: true, textContent: "Checking…" });
     await this.#checks;
     Object.assign(button, { disabled: false, textContent: "Export" });
-    exportConversation(turns, this.find(".footnote span").textContent);
+    exportConversation(getExportTitle(turns), turns, this.find(".footnote span").textContent);
+  }
+
+  async #exportTurn(turn, format) {
+    await this.#checks;
+    const footnote = this.find(".footnote span").textContent;
+    await exportTurn(this.client, getExportTitle(this.#turns), turn, footnote, format);
   }
 
   #readJson(path) {
@@ -325,6 +333,7 @@ export class Conversation {
   #createTurn(question) {
     return new Turn(question, {
       hasDocuments: (turn) => this.#hasDocuments(turn),
+      exportTurn: (turn, format) => this.#exportTurn(turn, format).catch((error) => this.showError(error)),
       // Later turns depend on an earlier answer, so only the last one is replaced.
       askAgain: (turn, ...request) => {
         const isLast = turn === this.#turns.at(-1);

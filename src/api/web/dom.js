@@ -21,10 +21,13 @@ export function createNotice(kind, ...children) {
   return createElement("div", { className: `notice ${kind}` }, ...children);
 }
 
-export function createCopyButton(getText) {
+/** With `getHtml`, a word processor pastes the text with its formatting. */
+export function createCopyButton(getText, getHtml) {
   const button = createButton("Copy", async () => {
     try {
-      await navigator.clipboard.writeText(getText());
+      const contents = { "text/plain": getText(), ...(getHtml && { "text/html": getHtml() }) };
+      const blobs = Object.entries(contents).map(([type, text]) => [type, new Blob([text], { type })]);
+      await navigator.clipboard.write([new ClipboardItem(Object.fromEntries(blobs))]);
       button.textContent = "Copied";
     } catch {
       button.textContent = "The browser refused to copy";

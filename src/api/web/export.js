@@ -1,7 +1,9 @@
-// Saves a conversation as one HTML file, which a browser prints and Word opens.
+// Saves a conversation as HTML, which a browser prints, an answer as DOCX, and its tables as XLSX.
 
 import { createElement } from "./dom.js";
+import { convertToBlocks } from "./export_blocks.js";
 import { formatDate } from "./format.js";
+import { renderMarkdown } from "./markdown.js";
 
 const HEAD = `<!doctype html><meta charset="utf-8"><style>
 body { max-width: 46em; margin: 2em auto; font: 11pt/1.5 Calibri, system-ui, sans-serif; }
@@ -20,17 +22,70 @@ function copyWithoutControls(turn) {
   return copy;
 }
 
-/** The file has each turn's warnings, read share, marked citations and sources. */
-export function exportConversation(turns, footnote) {
-  const title = turns.flatMap((turn) => turn.documents)[0]?.name ?? "Conversation";
-  const body = createElement(
+function createExportBody(title, turns, footnote) {
+  return createElement(
     "body",
     {},
     createElement("h1", {}, title),
-    createElement("p", { className: "small" }, `Exported ${formatDate(Date.now())}. ${footnote}`),
+    createElement("p", { className: "small" }, `Exported ${formatDate(Date.now())}. ${footnote}`.replace(/\s+/g, " ")),
     ...turns.map(copyWithoutControls),
   );
-  const href = URL.createObjectURL(new Blob([HEAD, body.outerHTML], { type: "text/html" }));
-  createElement("a", { href, download: `${title.replace(/\.\w+$/, "")} answers.html` }).click();
+}
+
+function downloadBlob(blob, fileName) {
+  const href = URL.createObjectURL(blob);
+  createElement("a", { href, download: fileName }).click();
   URL.revokeObjectURL(href);
+}
+
+export const removeExtension = (fileName) => fileName.replace(/\.\w+$/, "");
+
+/** Saves the file that `path` returns for `body`, with `body.format` as its extension. */
+export async function downloadExport(client, baseName, body, path = "/v1/exports") {
+  downloadBlob(await client.requestBlob("POST", path, body), `${baseName}.${body.format}`);
+}
+
+/** The file has each turn's warnings, read share, marked citations and sources. */
+export function exportConversation(title, turns, footnote) {
+  const blob = new Blob([HEAD, createExportBody(title, turns, footnote).outerHTML], { type: "text/html" });
+  downloadBlob(blob, `${removeExtension(title)} answers.html`);
+}
+
+// A cell is a number only if that prints the same, unlike the section "4.10" or the code "007".
+const parseCell = ({ textContent: text }) =>
+  /^-?[\d.]{1,15}$/.test(text) && `${Number(text)}` === text ? Number(text) : text;
+
+/** Returns the rows of the answer's tables, each followed by an empty row, and then its notices. */
+function listTableRows(turn) {
+  const tables = createElement("div", {}, ...renderMarkdown(turn.answer)).querySelectorAll("table");
+  const parseRow = (row) => Array.from(row.cells, parseCell);
+  const notices = copyWithoutControls(turn).querySelectorAll(".notice");
+  return [
+    ...[...tables].flatMap((table) => [...Array.from(table.rows, parseRow), []]),
+    ...Array.from(notices, (notice) => [notice.textContent]),
+  ];
+}
+
+/** `format` is "docx" for what exportConversation saves of the turn, or "xlsx" for its tables. */
+export function exportTurn(client, title, turn, footnote, format) {
+  const content =
+    format === "xlsx"
+      ? { rows: listTableRows(turn) }
+      : { blocks: convertToBlocks(createExportBody(title, [turn], footnote)) };
+  return downloadExport(client, `${removeExtension(title)} answer`, { format, ...content });
+}
+
+/** Returns HTML for the clipboard. Word takes no style sheet from there, so tables get a border. */
+export function formatClipboardHtml(markdown) {
+  const element = createElement("div", {}, ...renderMarkdown(markdown));
+  for (const table of element.querySelectorAll("table")) {
+    Object.assign(table, { border: 1, cellSpacing: 0, cellPadding: 4 });
+  }
+  // The page's policy forbids copied styles, so a list marker that can be a sign becomes text.
+  for (const item of element.querySelectorAll("ul > li")) {
+    const marker = JSON.parse(item.style.listStyleType);
+    if (/^[-+] [\p{N}\p{Sc}]/u.test(marker + item.textContent)) item.prepend(marker);
+  }
+  for (const child of element.querySelectorAll("[style]")) child.removeAttribute("style");
+  return element.innerHTML;
 }

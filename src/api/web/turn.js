@@ -2,6 +2,7 @@
 
 import { createDocumentCard } from "./attachments.js";
 import { createButton, createCopyButton, createElement, createNotice, submitOnEnter } from "./dom.js";
+import { formatClipboardHtml } from "./export.js";
 import { renderMarkdown } from "./markdown.js";
 
 const END_NOTICES = {
@@ -23,13 +24,14 @@ export class Turn {
   #readShare;
   #isRenderPending = false; // Text is rendered once a frame, because a stored answer arrives at once.
 
-  /** `actions` has the functions `askAgain(turn, question, fields)` and `hasDocuments(turn)`. */
+  /** `actions` has `askAgain(turn, question, fields)`, `hasDocuments(turn)` and `exportTurn(turn, format)`. */
   constructor(question, actions) {
     Object.assign(this, { question, actions });
     this.element = document.getElementById("turn-template").content.firstElementChild.cloneNode(true);
     this.find = (selector) => this.element.querySelector(selector);
     this.find(".question").textContent = question;
-    this.find(".turn-actions").prepend(createCopyButton(() => this.answer));
+    this.find(".turn-actions").prepend(createCopyButton(() => this.answer, () => formatClipboardHtml(this.answer)));
+    for (const format of ["docx", "xlsx"]) this.find(`.save-${format}`).onclick = () => actions.exportTurn(this, format);
     this.find(".regenerate").onclick = () => actions.askAgain(this, question, REGENERATION_FIELDS);
     const editor = this.find(".editor");
     this.find(".edit").onclick = () => {
@@ -134,6 +136,7 @@ export class Turn {
     this.#isRenderPending = false;
     const nodes = renderMarkdown(this.answer, this.evidence?.listCitationRanges(this.answer));
     this.#updateAndFollow(() => this.find(".answer").replaceChildren(...nodes));
+    this.find(".save-xlsx").hidden = !this.find(".answer table");
     this.find(".answer").dataset.markdown = this.answer;
   }
 

@@ -1,0 +1,2 @@
+pkg_check_modules(office_package REQUIRED IMPORTED_TARGET libzip pugixml)
+seqsplit_add_module(exports DEPENDS seqsplit_tokenizer PkgConfig::office_package)

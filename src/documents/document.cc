@@ -27,8 +27,8 @@ Result<std::string> ReadOutput(const ChildProcess& converter, const ConversionOp
     }
     if (!converter.ReadOutput(output, kStopPollInterval)) return output;
     OcrProgress progress;
-    // A page causes at most two reports, which bounds the total time.
-    while (report_count < 2 * kMaxOcrPageCount && output.contains('\n') &&
+    // A page causes at most one report, and two more for OCR, which bounds the total time.
+    while (report_count < kMaxPdfPageCount + 2 * kMaxOcrPageCount && output.contains('\n') &&
            sscanf(output.c_str(), R"({"completed_page_count":%9d,"page_count":%9d})",
                   &progress.completed_page_count, &progress.page_count) == 2) {
       output.erase(0, output.find('\n') + 1);

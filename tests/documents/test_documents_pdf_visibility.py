@@ -287,3 +287,47 @@ def test_faint_text_has_a_warning_that_names_the_cause(opacity):
     document = convert(draw_pdf(paint))
     assert document["text"] == "Fee 9,876 due"
     assert "too faint" in str(document["warnings"])
+
+
+def obscure_amount(scan, method):
+    """Returns illegible pixels for COVER_BOX in `scan`, and their bounds."""
+    patch, bounds = blur_amount(scan)
+    width, height = patch.size
+    if method == "pixelation":
+        patch = patch.resize((7, 3)).resize(patch.size, Image.Resampling.NEAREST)
+    elif method != "blur":
+        get_parity = {
+            "checkerboard": lambda x, y: (x // 5 + y // 5) % 2,
+            "hatching": lambda x, y: (x + y) // 5 % 2,
+        }[method]
+        patch.putdata([255 * get_parity(x, y) for y in range(height) for x in range(width)])
+    return patch, bounds
+
+
+@pytest.mark.parametrize(
+    ("method", "rotation_degrees"),
+    [("blur", 0), ("pixelation", 90), ("checkerboard", 180), ("hatching", 270)],
+)
+def test_illegible_word_of_a_scan_is_omitted_from_its_ocr_layer(method, rotation_degrees):
+    scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
+    scan.paste(*obscure_amount(scan, method))
+
+    def paint(canvas):
+        canvas.setPageSize((842, 842))
+        canvas.setPageRotation(rotation_degrees)
+        canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
+        draw_clauses_and_fee(canvas, mode=3)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee [illegible] due"])
+
+
+def test_patterned_stencil_mask_hides_the_words_of_an_ocr_layer():
+    def paint(canvas):
+        draw_scan(canvas, draw_clauses_and_fee)
+        pattern = "0101010101010101" * 30
+        canvas.addLiteral(
+            f"q 34 0 0 15 98 596 cm BI /W 64 /H 30 /IM true /F /AHx ID {pattern}> EI Q"
+        )
+        draw_clauses_and_fee(canvas, mode=3)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee [illegible] due"])

@@ -13,6 +13,7 @@ from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
 from documents.test_documents_pdf_cells import build_gapped_row_pdf
+from documents.test_documents_pdf_drawing import CLAUSE
 from documents.test_documents_pdf_layout import draw_tick_between_lines
 from documents.test_documents_pdf_visibility import blur_amount, draw_clauses_and_fee
 from documents.test_documents_shapes import WHITE_BOX, build_anchor
@@ -102,17 +103,19 @@ def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
     check_known_issue("DRAFT" in document["text"], document["text"])
 
 
-@mark_known_issue("only a new OCR of every scan shows which of its words are illegible")
-def test_word_that_is_blurred_in_a_scan_is_omitted_from_its_ocr_layer():
+@mark_known_issue("only Latin letters and digits of an OCR layer are compared with the scan")
+def test_blurred_greek_word_is_omitted_from_an_ocr_layer():
     scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
     scan.paste(*blur_amount(scan))
 
     def paint(canvas):
         canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
-        draw_clauses_and_fee(canvas, mode=3)
+        for index, line in enumerate(CLAUSE * 5):
+            canvas.drawString(72, 760 - 14 * index, line, mode=3)
+        canvas.drawString(100, 600, "αβγδ", mode=3)
 
     text = convert(draw_pdf(paint))["text"]
-    check_known_issue("876" not in text, text)
+    check_known_issue("αβγδ" not in text, text)
 
 
 @mark_known_issue("a Word file has no coordinates of its text")

@@ -6,6 +6,7 @@
 #include <tesseract/baseapi.h>
 
 #include <atomic>
+#include <boost/algorithm/string/trim.hpp>
 #include <future>
 #include <mutex>
 
@@ -22,6 +23,8 @@ namespace {
 constexpr int kMaxThreadCount = 8;
 constexpr int kNiceValue = 4;
 constexpr float kMinWordConfidence = 70;
+constexpr std::string_view kMissingEngineMessage =
+    "The file needs text recognition (OCR), but tesseract-ocr-eng is not installed.";
 
 OcrProgress total_progress;
 std::function<void(const OcrProgress&)> progress_callback = [](const OcrProgress&) {};
@@ -37,6 +40,17 @@ std::string ListLanguages() {
       languages += "+" + name;
   }
   return languages;
+}
+
+// Also configures the calling thread.
+bool InitializeEngine(tesseract::TessBaseAPI& engine) {
+  // Tesseract's OpenMP threads spin, and pages in parallel use the cores better.
+  omp_set_max_active_levels(0);
+  setpriority(PRIO_PROCESS, 0, kNiceValue);  // Other people's answers take precedence.
+  if (engine.Init(nullptr, ListLanguages().c_str(), tesseract::OEM_LSTM_ONLY) != 0) return false;
+  engine.SetVariable("tessedit_char_blacklist",
+                     "|");  // With the rules erased, it is a 1 or an I.
+  return true;
 }
 
 Image BinarizeImage(Pix* gray) {
@@ -236,13 +250,8 @@ Result<std::vector<OcrPage>> RecognizePages(int page_count,
   std::atomic<int> next_index = 0;
   std::mutex progress_mutex;
   const auto recognize_remaining_pages = [&] {
-    // Tesseract's OpenMP threads spin, and pages in parallel use the cores better.
-    omp_set_max_active_levels(0);
-    setpriority(PRIO_PROCESS, 0, kNiceValue);  // Other people's answers take precedence.
     tesseract::TessBaseAPI engine;
-    if (engine.Init(nullptr, ListLanguages().c_str(), tesseract::OEM_LSTM_ONLY) != 0) return false;
-    engine.SetVariable("tessedit_char_blacklist",
-                       "|");  // With the rules erased, it is a 1 or an I.
+    if (!InitializeEngine(engine)) return false;
     for (int index = next_index++; index < page_count; index = next_index++) {
       pages[index] = RecognizeImage(engine, load_image(index));
       const std::lock_guard lock(progress_mutex);
@@ -255,11 +264,41 @@ Result<std::vector<OcrPage>> RecognizePages(int page_count,
       std::min({CountAvailableCpus(), page_count, kMaxThreadCount}));
   for (auto& worker : workers) worker = std::async(std::launch::async, recognize_remaining_pages);
   if (!std::ranges::all_of(workers, &std::future<bool>::get)) {
-    return MakeError(
-        ErrorCode::kUnsupported,
-        "The file needs text recognition (OCR), but tesseract-ocr-eng is not installed.");
+    return MakeError(ErrorCode::kUnsupported, "{}", kMissingEngineMessage);
   }
   return pages;
+}
+
+Result<RegionRecognizer> CreateRegionRecognizer(Image image) {
+  static std::once_flag severity_flag;
+  std::call_once(severity_flag, setMsgSeverity, L_SEVERITY_NONE);
+  const auto engine = std::make_shared<tesseract::TessBaseAPI>();
+  if (!InitializeEngine(*engine))
+    return MakeError(ErrorCode::kUnsupported, "{}", kMissingEngineMessage);
+  engine->SetPageSegMode(tesseract::PSM_SINGLE_LINE);
+  const std::shared_ptr<Pix> page = std::move(image);
+  const int resolution = std::max(pixGetXRes(page.get()), 1);
+  ExtractRules(page.get(), kPointsPerInch / resolution);
+  return [engine, page, resolution](const ImageRegion& region) -> RegionText {
+    const auto convert_to_pixels = [&](double points) {
+      return static_cast<int>(
+          std::clamp(points * resolution / kPointsPerInch, 0.0, kMaxOcrPixelCount));
+    };
+    const int left = convert_to_pixels(region.box.left), top = convert_to_pixels(region.box.top);
+    Box* box = boxCreate(left, top, convert_to_pixels(region.box.right) - left,
+                         convert_to_pixels(region.box.bottom) - top);
+    const Image cropped(pixClipRectangle(page.get(), box, nullptr));
+    boxDestroy(&box);
+    if (!cropped) return {};
+    const Image upright(pixRotateOrth(cropped.get(), region.quadrant_count));
+    if (!upright) throw std::bad_alloc();
+    engine->SetImage(upright.get());
+    engine->SetSourceResolution(resolution);
+    const std::unique_ptr<char[]> text(engine->GetUTF8Text());
+    if (!text) return {};
+    return {boost::trim_copy(std::string(text.get())),
+            static_cast<float>(engine->MeanTextConf()) >= kMinWordConfidence};
+  };
 }
 
 void AddOcrWarnings(Document& document, const std::vector<OcrPage>& pages,

@@ -51,6 +51,20 @@ bool ReserveSmallPictureOcr();
 Result<std::vector<OcrPage>> RecognizePages(int page_count,
                                             const std::function<Image(int)>& load_image);
 
+struct ImageRegion {
+  Rectangle box;           // In points.
+  int quadrant_count = 0;  // The clockwise rotation that makes its text upright.
+};
+struct RegionText {
+  std::string text;
+  bool is_confident = false;
+};
+using RegionRecognizer = std::function<RegionText(const ImageRegion&)>;
+
+// Returns a function that runs Tesseract on one line of text in `image`, which is 8-bit gray and
+// has a resolution. Lowers the priority of the calling thread, which alone may use the function.
+Result<RegionRecognizer> CreateRegionRecognizer(Image image);
+
 // Adds the warnings that name the pages that came from OCR, and those that it could not read.
 void AddOcrWarnings(Document& document, const std::vector<OcrPage>& pages,
                     const std::vector<int>& page_numbers);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,10 +26,17 @@ struct PdfGlyph {
   int marked_content_id = -1;
   int table_cell_id = 0;       // 0 unless the file's tags assign it to a table cell.
   bool is_annotation = false;  // It is drawn by a form field or another annotation.
+  bool is_in_ocr_layer = false;
 
   // Returns the point above the middle of the baseline, at `height_em` times the font size.
   Rectangle GetCenter(double height_em = kCapitalHeightEm / 2) const;
 };
+
+// Returns whether `right` continues the word of `left`.
+inline bool AreAdjacent(const PdfGlyph& left, const PdfGlyph& right) {
+  return left.text != U" " && right.text != U" " &&
+         std::hypot(right.x - left.x, right.y - left.y) < left.advance + 0.15 * left.font_size;
+}
 
 // A path that can be a check box or its mark.
 struct PdfSmallPath {

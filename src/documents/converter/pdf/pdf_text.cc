@@ -18,6 +18,7 @@
 #include "documents/converter/image/ocr.h"
 #include "documents/converter/layout/page_text.h"
 #include "documents/converter/pdf/pdf_annotations.h"
+#include "documents/converter/pdf/pdf_ocr_layer.h"
 #include "documents/converter/pdf/pdf_words.h"
 
 namespace seqsplit {
@@ -46,58 +47,6 @@ std::unique_ptr<PDFDoc> OpenPdf(std::string_view bytes) {
   const char* data = bytes.data();
   return std::make_unique<PDFDoc>(new MemStream(data, 0, std::ssize(bytes), Object(objNull)));
 }
-
-struct PdfPage {
-  PdfDrawing drawing;
-  bool is_damaged = false;
-};
-
-// Reads the pages of a file in order, with one page of read-ahead for each thread.
-class PageReader {
- public:
-  PageReader(std::string_view bytes, int page_count)
-      : page_count_(page_count),
-        workers_(std::min({CountAvailableCpus(), page_count, kMaxReaderThreadCount})) {
-    // Keeps freed bitmaps in the heap. Page faults otherwise take a third of the time.
-    mallopt(M_MMAP_THRESHOLD, 32 << 20);
-    mallopt(M_TRIM_THRESHOLD, 64 << 20);
-    for (Worker& worker : workers_) worker.pdf = OpenPdf(bytes);
-    // The first GfxState initializes the static GfxState::sRGBProfile without a lock.
-    const PDFRectangle page_box(0, 0, 1, 1);
-    const GfxState first_state(kPointsPerInch, kPointsPerInch, &page_box, 0, false);
-    for (int number = 1; number <= std::ssize(workers_); ++number) StartPage(number);
-  }
-
-  void WaitForPage(int page_number, std::chrono::steady_clock::time_point deadline) const {
-    workers_[page_number % workers_.size()].page.wait_until(deadline);
-  }
-
-  // `page_number` counts up from 1.
-  PdfPage TakePage(int page_number) {
-    PdfPage page = workers_[page_number % workers_.size()].page.get();
-    StartPage(page_number + static_cast<int>(workers_.size()));
-    return page;
-  }
-
- private:
-  struct Worker {
-    std::unique_ptr<PDFDoc> pdf;
-    std::future<PdfPage> page;
-  };
-
-  void StartPage(int page_number) {
-    if (page_number > page_count_) return;
-    Worker& worker = workers_[page_number % workers_.size()];
-    worker.page = std::async(std::launch::async, [&pdf = *worker.pdf, page_number] {
-      syntax_error_count = 0;
-      if (!pdf.getPage(page_number)) return PdfPage{.is_damaged = true};
-      return PdfPage{ReadPdfDrawing(pdf, page_number), syntax_error_count > 0};
-    });
-  }
-
-  int page_count_;
-  std::vector<Worker> workers_;
-};
 
 struct OcrRequest {
   int page_number;
@@ -153,6 +102,66 @@ Image RenderPage(std::string_view bytes, const OcrRequest& request) {
   pixSetResolution(image.get(), resolution, resolution);
   return image;
 }
+
+struct PdfPage {
+  PdfDrawing drawing;
+  bool is_damaged = false;
+  Status ocr_layer_status;
+};
+
+// Reads the pages of a file in order, with one page of read-ahead for each thread.
+class PageReader {
+ public:
+  PageReader(std::string_view bytes, int page_count)
+      : bytes_(bytes),
+        page_count_(page_count),
+        workers_(std::min({CountAvailableCpus(), page_count, kMaxReaderThreadCount})) {
+    // Keeps freed bitmaps in the heap. Page faults otherwise take a third of the time.
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 64 << 20);
+    for (Worker& worker : workers_) worker.pdf = OpenPdf(bytes);
+    // The first GfxState initializes the static GfxState::sRGBProfile without a lock.
+    const PDFRectangle page_box(0, 0, 1, 1);
+    const GfxState first_state(kPointsPerInch, kPointsPerInch, &page_box, 0, false);
+    for (int number = 1; number <= std::ssize(workers_); ++number) StartPage(number);
+  }
+
+  void WaitForPage(int page_number, std::chrono::steady_clock::time_point deadline) const {
+    workers_[page_number % workers_.size()].page.wait_until(deadline);
+  }
+
+  // `page_number` counts up from 1.
+  PdfPage TakePage(int page_number) {
+    PdfPage page = workers_[page_number % workers_.size()].page.get();
+    StartPage(page_number + static_cast<int>(workers_.size()));
+    return page;
+  }
+
+ private:
+  struct Worker {
+    std::unique_ptr<PDFDoc> pdf;
+    std::future<PdfPage> page;
+  };
+
+  void StartPage(int page_number) {
+    if (page_number > page_count_) return;
+    Worker& worker = workers_[page_number % workers_.size()];
+    worker.page = std::async(std::launch::async, [&pdf = *worker.pdf, bytes = bytes_, page_number] {
+      syntax_error_count = 0;
+      if (!pdf.getPage(page_number)) return PdfPage{.is_damaged = true};
+      PdfPage page{ReadPdfDrawing(pdf, page_number), syntax_error_count > 0};
+      if (page.drawing.has_ocr_layer) {
+        page.ocr_layer_status =
+            VerifyOcrLayer(RenderPage(bytes, {.page_number = page_number}), page.drawing);
+      }
+      return page;
+    });
+  }
+
+  std::string_view bytes_;
+  int page_count_;
+  std::vector<Worker> workers_;
+};
 
 struct PagePictures {
   bool has_large = false;
@@ -268,19 +277,22 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
   std::vector<int> ocr_page_numbers;
   std::set<int> seen_image_ids, seen_outline_sizes;
   PageReader reader(bytes, pdf->getNumPages());
-  const auto start_time = std::chrono::steady_clock::now();
-  auto next_report_time = start_time + kProgressInterval;
+  std::chrono::steady_clock::duration rendering_time{};  // Excludes pages with an OCR layer.
+  auto next_report_time = std::chrono::steady_clock::now() + kProgressInterval;
   for (int number = 1; number <= pdf->getNumPages(); ++number) {
     const auto add_warning = [&](const std::string& sentence) {
       page_numbers_by_warning[sentence].push_back(number);
     };
+    const auto start_time = std::chrono::steady_clock::now();
     reader.WaitForPage(number, next_report_time);
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
       ReportPageProgress({number - 1, pdf->getNumPages()});
       next_report_time = now + kProgressInterval;
     }
-    const auto [drawing, is_damaged] = reader.TakePage(number);
-    if (std::chrono::steady_clock::now() - start_time > kRenderingTimeout) {
+    const auto [drawing, is_damaged, ocr_layer_status] = reader.TakePage(number);
+    if (!ocr_layer_status) return std::unexpected(ocr_layer_status.error());
+    if (!drawing.has_ocr_layer) rendering_time += std::chrono::steady_clock::now() - start_time;
+    if (rendering_time > kRenderingTimeout) {
       return MakeError(
           ErrorCode::kLimitExceeded,
           "Rendering the PDF takes more than {} s. Split it into files of fewer than {} pages.",

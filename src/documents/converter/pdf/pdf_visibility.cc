@@ -49,11 +49,6 @@ bool IsNarrow(const PdfGlyph& glyph) {
   return glyph.advance <= std::max(kMaxRuleThickness + 1, 0.35 * glyph.font_size);
 }
 
-bool AreAdjacent(const PdfGlyph& left, const PdfGlyph& right) {
-  return left.text != U" " && right.text != U" " &&
-         std::hypot(right.x - left.x, right.y - left.y) < left.advance + 0.15 * left.font_size;
-}
-
 // An OCR layer paints nothing, so its words count as visible unless they are covered or on blank
 // paper. Its glyph positions are approximate, so one glyph is no evidence. Returns false, and
 // leaves `is_visible` unchanged, if many words are on blank paper: only a new OCR can tell whether
@@ -137,6 +132,7 @@ void AddVisibleGlyphs(PageGlyphs page, const PageRendering& rendering, PdfDrawin
     PdfGlyph& glyph = glyphs[index].glyph;
     if (drawing.unmapped_font_ids.contains(glyph.font_id)) continue;
     if (glyph.text == U" " || is_visible[index]) {
+      glyph.is_in_ocr_layer = glyphs[index].is_transparent;
       drawing.glyphs.push_back(std::move(glyph));
     } else {
       // A field's background covers the underscores or dots of its blank.

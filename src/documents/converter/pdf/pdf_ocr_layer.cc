@@ -1,0 +1,127 @@
+#include "documents/converter/pdf/pdf_ocr_layer.h"
+
+#include <unicode/uchar.h>
+#include <unicode/uscript.h>
+
+#include <cmath>
+#include <span>
+#include <utility>
+
+#include "documents/converter/symbol_fonts.h"
+
+namespace seqsplit {
+namespace {
+
+// Returns the ASCII letters and digits of `text`, with one code for those that OCR confuses. The
+// language of another letter may not be installed.
+std::string NormalizeCharacters(std::u32string_view text) {
+  std::string result;
+  for (const char32_t code : text) {
+    if (code >= 0x80 || !u_isalnum(static_cast<UChar32>(code))) continue;
+    const auto letter = static_cast<char>(u_tolower(static_cast<UChar32>(code)));
+    result += letter == 'l' || letter == 'i' ? '1' : letter == 'o' ? '0' : letter;
+  }
+  return result;
+}
+
+// Such a letter ends a word, because a script can lack spaces around its numbers.
+bool IsNonLatinLetter(const PdfGlyph& glyph) {
+  const auto code = static_cast<UChar32>(glyph.text[0]);
+  return u_isalpha(code) && !uscript_hasScript(code, USCRIPT_LATIN);
+}
+
+// Returns the smallest edit distance between `pattern` and a substring of `text`.
+size_t ComputeSubstringDistance(std::string_view pattern, std::string_view text) {
+  std::vector<size_t> distances(text.size() + 1);
+  for (const char code : pattern) {
+    size_t diagonal = distances[0]++;
+    for (size_t index = 1; index <= text.size(); ++index) {
+      const size_t substitution = diagonal + (code != text[index - 1]);
+      diagonal = distances[index];
+      distances[index] = std::min({substitution, diagonal + 1, distances[index - 1] + 1});
+    }
+  }
+  return std::ranges::min(distances);
+}
+
+// Returns the bounds of `word` with margins along and across its baseline.
+ImageRegion GetWordRegion(std::span<const PdfGlyph> word, double side_margin_em,
+                          double line_margin_em) {
+  const PdfGlyph& first = word.front();
+  const Rectangle base = first.GetCenter(0), top = first.GetCenter(1);
+  const double up_x = top.left - base.left, up_y = top.top - base.top;
+  ImageRegion region{.box = base};
+  if (std::abs(up_x) > std::abs(up_y)) {
+    region.quadrant_count = up_x < 0 ? 1 : 3;
+  } else {
+    region.quadrant_count = up_y < 0 ? 0 : 2;
+  }
+  for (const PdfGlyph& glyph : word) {
+    for (const double offset_em :
+         {-side_margin_em, glyph.advance / first.font_size + side_margin_em}) {
+      for (const double height_em : {-0.25 - line_margin_em, 0.85 + line_margin_em}) {
+        region.box = region.box.GetUnion(
+            Rectangle::MakePoint(glyph.x - offset_em * up_y + height_em * up_x,
+                                 glyph.y + offset_em * up_x + height_em * up_y));
+      }
+    }
+  }
+  return region;
+}
+
+// Returns nullopt if the pixels confirm `word`.
+std::optional<std::u32string> FindReplacement(std::span<const PdfGlyph> word,
+                                              const RegionRecognizer& recognize_region) {
+  std::u32string text;
+  for (const PdfGlyph& glyph : word) text += glyph.text;
+  const std::string expected = NormalizeCharacters(text);
+  const size_t non_ascii_count = std::ranges::count_if(text, u_isalnum) - expected.size();
+  const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
+  // Any tolerance in a number would disclose a blurred digit.
+  const size_t max_distance =
+      has_digit ? 0 : std::min<size_t>(expected.size() / 3, 2) + non_ascii_count;
+  if (expected.size() <= max_distance) return std::nullopt;
+  std::optional<std::u32string> replacement;
+  // The positions and font sizes of a layer are approximate, so later attempts have wider margins.
+  for (const auto& [side_margin_em, line_margin_em] :
+       {std::pair(0.2, 0.0), std::pair(0.3, 0.25), std::pair(1.5, 0.05), std::pair(3.0, 0.5)}) {
+    const RegionText result = recognize_region(GetWordRegion(word, side_margin_em, line_margin_em));
+    const std::u32string recognized = ConvertToUtf32(result.text);
+    const std::string actual = NormalizeCharacters(recognized);
+    if (ComputeSubstringDistance(expected, actual) <= max_distance) return std::nullopt;
+    // A shorter result can be a part of the word, and either reading of a number can be wrong.
+    if (line_margin_em == 0 && !has_digit && result.is_confident &&
+        actual.size() >= expected.size())
+      replacement = recognized;
+  }
+  return replacement.value_or(U"[illegible]");
+}
+
+}  // namespace
+
+Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegionRecognizer recognize_region,
+                            CreateRegionRecognizer(std::move(page_image)));
+  const std::vector<PdfGlyph> glyphs = std::exchange(drawing.glyphs, {});
+  for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
+    while (end < glyphs.size() && glyphs[end].is_in_ocr_layer == glyphs[begin].is_in_ocr_layer &&
+           IsNonLatinLetter(glyphs[end]) == IsNonLatinLetter(glyphs[begin]) &&
+           AreAdjacent(glyphs[end - 1], glyphs[end]))
+      ++end;
+    const auto word = std::span(glyphs).subspan(begin, end - begin);
+    const std::optional<std::u32string> replacement =
+        word[0].is_in_ocr_layer ? FindReplacement(word, recognize_region) : std::nullopt;
+    if (!replacement) {
+      drawing.glyphs.insert(drawing.glyphs.end(), word.begin(), word.end());
+      continue;
+    }
+    PdfGlyph& merged = drawing.glyphs.emplace_back(word[0]);
+    merged.text = *replacement;
+    merged.advance =
+        std::hypot(word.back().x - merged.x, word.back().y - merged.y) + word.back().advance;
+    for (const PdfGlyph& glyph : word.subspan(1)) merged.annotation += glyph.annotation;
+  }
+  return {};
+}
+
+}  // namespace seqsplit

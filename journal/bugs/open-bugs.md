@@ -13,7 +13,7 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A blurred word of another script in an OCR layer | Its language may not be installed, so a failed recognition is no evidence ([blurred-word-in-an-ocr-layer.md](blurred-word-in-an-ocr-layer.md)) |
-| Word text under an opaque box | The covered words are unknown without a layout ([text-under-a-box.md](text-under-a-box.md)). The warning's estimate includes any filled text box within 70 lines, so a refusal or an omission on it would affect ordinary contracts. A refusal for only a wide opaque shape over its own paragraph's first line is not attempted |
+| Word text under a box that LibreOffice omits or lays out differently | Only Word with the author's fonts has the author's layout ([text-under-a-box.md](text-under-a-box.md)) |
 | A large label with a narrow gap | It has the drawing of a drop cap, and "B rent" and "Brent" are both text ([drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
 | A court caption above signature blocks | The parties' names above their blocks have the same drawing, and need that order. No word is lost, and each block stays whole. Without a test |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |

@@ -4,10 +4,19 @@ Found by the clients tester. A price under a white correction box is read beside
 
 **Cause.** These files store the position of the box, but not of the text. Finding the covered words needs a layout engine.
 
-**Options.** LibreOffice could render the file, and the PDF reader could find the covered glyphs. That was not built: without the author's fonts its lines break elsewhere, so it would drop visible words,
+**Options.** LibreOffice could render the file, and the PDF reader could find the covered glyphs. That was rejected at first: without the author's fonts its lines break elsewhere, so it would drop visible words,
 and every DOCX with a floating signature would wait for LibreOffice.
 
-**Fix.** The text stays, and a warning names the cause and the remedy. It needs an opaque shape in front of text that does not wrap around it, within the lines that the shape can reach. A picture counts only if it moves with its
+**First attempt.** The text stayed, and a warning named the cause and the remedy. It needs an opaque shape in front of text that does not wrap around it, within the lines that the shape can reach. A picture counts only if it moves with its
 paragraph and starts within the width of the text, so that logos give no warning.
+
+**Fix.** A warning still gave the covered price to the model. Now that estimate only selects the files that LibreOffice exports to PDF, so other files do not wait for it.
+The PDF reader finds the covered glyphs. Each word with one is removed from the XML, at the occurrence whose surrounding 200 characters match best.
+The warning stays on the same files, because the layout can differ from the author's.
+
+Returning the PDF's text would lose comments and exact tables. A refusal would affect a contract whose signature picture overlaps a name. Neither was built.
+
+**Surprise.** The export failed in the sandbox until Landlock allowed reading `/dev/urandom`.
+White text on a dark RTF shape was also invisible in the export, and was lost. So only runs that contrast with their own background are removed.
 
 **Test.** `tests/documents/test_documents_shapes.py`, in all four formats.

@@ -60,4 +60,27 @@ def test_rtf_box_over_text_gives_a_warning():
     """LibreOffice's export to RTF would wrap the text around the box."""
     box = rb"\shpleft0\shptop0\shpright4319\shpbottom315\shpwr3\shpbxcolumn\shpbypara\shpfblwtxt0"
     box += rb"{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 16777215}}"
-    assert has_cover_warning(rb"{\rtf1 {\shp{\*\shpinst" + box + rb"}}The price is $95,000.\par}")
+    assert has_cover_warning(
+        rb"{\rtf1 Offer\par{\shp{\*\shpinst" + box + rb"}}The price is $95,000.\par}"
+    )
+
+
+@pytest.mark.parametrize("extension", ["docx", "doc", "odt"])
+def test_only_the_covered_occurrence_of_a_text_is_omitted(tmp_path, extension):
+    body = (
+        "<text:p>The cap is $95,000 a year.</text:p>"
+        '<text:p><draw:rect draw:style-name="white" text:anchor-type="paragraph" svg:x="0in" '
+        'svg:y="0in" svg:width="3in" svg:height="0.2in"><text:p>The price is $40,000.</text:p>'
+        "</draw:rect>The price is $95,000 a year.</text:p><text:p>The term is fixed.</text:p>"
+    )
+    document = convert(export_flat_odt(tmp_path, body, extension))
+    expected_text = "The cap is $95,000 a year. The price is $40,000. The term is fixed."
+    assert document["text"].split() == expected_text.split()
+    assert "were left out" in str(document["warnings"])
+
+
+def test_rtf_text_under_a_box_is_omitted():
+    box = rb"\shpleft0\shptop0\shpright1400\shpbottom280\shpwr3\shpbxcolumn\shpbypara\shpfblwtxt0"
+    box += rb"{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 0}}"
+    rtf = rb"{\rtf1\tx2000 {\shp{\*\shpinst" + box + rb"}}{\caps net} $950\tab is the price.\par}"
+    assert convert(rtf)["text"].strip() == "is the price."

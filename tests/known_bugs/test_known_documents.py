@@ -118,8 +118,8 @@ def test_blurred_greek_word_is_omitted_from_an_ocr_layer():
     check_known_issue("αβγδ" not in text, text)
 
 
-@mark_known_issue("a Word file has no coordinates of its text")
-def test_docx_text_under_an_opaque_box_is_omitted():
+@mark_known_issue("covered text is found only under a shape that LibreOffice draws")
+def test_docx_text_under_a_box_that_libreoffice_omits_is_omitted():
     body = build_paragraph(f"<w:r>{build_anchor(WHITE_BOX)}</w:r>", "$95,000")
     document = convert(build_docx(build_paragraph("The price is") + body))
     check_known_issue("95,000" not in document["text"], document["text"])

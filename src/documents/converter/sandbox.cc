@@ -38,6 +38,7 @@ bool RestrictFileAccess(const std::string& scratch_directory) {
   for (const char* path : kConverterReadablePaths) {
     allow_access(path, LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR);
   }
+  allow_access("/dev/urandom", LANDLOCK_ACCESS_FS_READ_FILE);  // For LibreOffice's PDF export.
   allow_access(scratch_directory.c_str(), ruleset.handled_access_fs);
   const bool is_restricted = syscall(SYS_landlock_restrict_self, ruleset_descriptor, 0) == 0;
   close(ruleset_descriptor);

@@ -8,6 +8,7 @@
 
 #include "documents/converter/colored_text.h"
 #include "documents/converter/docx/docx_contrast.h"
+#include "documents/converter/docx/docx_covered_text.h"
 #include "documents/converter/docx/docx_fields.h"
 #include "documents/converter/docx/docx_footnotes.h"
 #include "documents/converter/docx/docx_math.h"
@@ -16,8 +17,10 @@
 #include "documents/converter/docx/docx_shapes.h"
 #include "documents/converter/docx/docx_table.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/image/ocr.h"
 #include "documents/converter/markup.h"
 #include "documents/converter/number_format.h"
+#include "documents/converter/office/office_export.h"
 #include "documents/converter/office/office_import.h"
 #include "documents/converter/symbol_fonts.h"
 
@@ -122,11 +125,6 @@ class DocxTextExtractor {
     std::string text = ExtractChildren(body);
     if (HasUnexplainedColor(colored_texts_))
       AddWarning(document_, fmt::format("{}.", kColorWarning));
-    if (CanShapeCoverText(body)) {
-      AddWarning(document_,
-                 "A box or picture may cover text, which is read as current. Delete covered text, "
-                 "or save the file as PDF.");
-    }
     text = InsertFootnotes(text, TakeFootnotes(), body_boundaries_);
     // Explicit breaks alone would give wrong page numbers if the text also overflows pages.
     if (!has_rendered_breaks_ &&
@@ -530,17 +528,38 @@ class DocxTextExtractor {
 
 }  // namespace
 
-Document ExtractDocxPackageText(const DocxPackage& package, LostBackground lost_background) {
+Document ExtractDocxPackageText(const DocxPackage& package, LostBackground lost_background,
+                                std::string_view source_bytes, std::string_view source_extension) {
+  const pugi::xml_node body = package.GetPart("officeDocument").child("body");
+  const bool can_cover_text = CanShapeCoverText(body);
+  bool has_covered_text = false;
+  if (can_cover_text) {
+    ReportPageProgress({0, 1});  // The layout of a long file can exceed the caller's first timeout.
+    const Result<std::string> pdf_bytes = ExportOfficeFile(source_bytes, source_extension, "pdf");
+    const DocxStyles styles(package);
+    has_covered_text =
+        pdf_bytes &&
+        RemoveCoveredText(body, *pdf_bytes, DocxContrast(package, styles, lost_background));
+  }
   DocxTextExtractor extractor(package, lost_background, {});
   Document document = extractor.ExtractDocument();
   if (ColorMarks marks = extractor.FindColorMarks(); !marks.empty())
-    return DocxTextExtractor(package, lost_background, std::move(marks)).ExtractDocument();
+    document = DocxTextExtractor(package, lost_background, std::move(marks)).ExtractDocument();
+  if (can_cover_text) {
+    AddWarning(
+        document,
+        has_covered_text
+            ? "Words under a box or picture were left out. With the author's fonts, it may cover "
+              "text that is read instead. Delete covered text, or save the file as PDF."
+            : "A box or picture may cover text, which is read as current. Delete covered text, or "
+              "save the file as PDF.");
+  }
   return document;
 }
 
 Result<Document> ExtractDocxText(std::string_view bytes) {
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(bytes));
-  return ExtractDocxPackageText(package, LostBackground::kNone);
+  return ExtractDocxPackageText(package, LostBackground::kNone, bytes, "docx");
 }
 
 }  // namespace seqsplit

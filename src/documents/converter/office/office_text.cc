@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "documents/converter/docx/docx_text.h"
 #include "documents/converter/formats.h"
+#include "documents/converter/office/office_export.h"
 #include "documents/converter/office/office_import.h"
 
 namespace seqsplit {
@@ -34,7 +35,8 @@ void DecodeOpaqueFields(pugi::xml_node part) {
 
 }  // namespace
 
-Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view extension) {
+Result<std::string> ExportOfficeFile(std::string_view bytes, std::string_view extension,
+                                     const std::string& output_extension) {
   const std::string directory = std::filesystem::temp_directory_path();
   // LibreOffice can be initialized only once in a process.
   static lok::Office* const office = lok::lok_cpp_init(
@@ -46,29 +48,34 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
                      extension);
   }
   const std::string input_path = fmt::format("{}/input.{}", directory, extension);
-  const std::string output_path = directory + "/output.docx";
+  const std::string output_path = directory + "/output." + output_extension;
+  if (!(std::ofstream(input_path, std::ios::binary) << bytes << std::flush)) {
+    return MakeError(ErrorCode::kIoFailure, "The document converter cannot write {}.", input_path);
+  }
+  std::unique_ptr<lok::Document> document(office->documentLoad(input_path.c_str(), "Batch=true"));
+  if (!document || !document->saveAs(output_path.c_str(), output_extension.c_str())) {
+    return MakeError(ErrorCode::kDataCorrupt,
+                     "The .{} file is damaged, or encrypted with a password.", extension);
+  }
+  document.reset();
+  return ReadFile(output_path);
+}
+
+Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view extension) {
   Document preparation;
   const std::optional<PreparedImport> prepared = extension == "rtf" ? PrepareRtfImport(bytes)
                                                  : extension == "doc"
                                                      ? PrepareDocImport(bytes)
                                                      : PrepareOdtImport(bytes, preparation);
   if (prepared) bytes = prepared->bytes;
-  if (!(std::ofstream(input_path, std::ios::binary) << bytes << std::flush)) {
-    return MakeError(ErrorCode::kIoFailure, "The document converter cannot write {}.", input_path);
-  }
-  std::unique_ptr<lok::Document> document(office->documentLoad(input_path.c_str(), "Batch=true"));
-  if (!document || !document->saveAs(output_path.c_str(), "docx")) {
-    return MakeError(ErrorCode::kDataCorrupt,
-                     "The .{} file is damaged, or encrypted with a password.", extension);
-  }
-  document.reset();
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string docx_bytes, ReadFile(output_path));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string docx_bytes,
+                            ExportOfficeFile(bytes, extension, "docx"));
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(docx_bytes));
   if (prepared && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
   for (const char* type : {"officeDocument", "footnotes", "endnotes"})
     DecodeOpaqueFields(package.GetPart(type));
   Document result = ExtractDocxPackageText(
-      package, prepared ? prepared->lost_background : LostBackground::kAnywhere);
+      package, prepared ? prepared->lost_background : LostBackground::kAnywhere, bytes, extension);
   for (const std::string& warning : preparation.warnings) AddWarning(result, warning);
   if (!prepared) {
     AddWarning(result,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cmath>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -53,6 +54,7 @@ struct PdfSmallPath {
 struct PdfDrawing {
   Rectangle page_box;
   std::vector<PdfGlyph> glyphs;  // In the order of drawing.
+  std::vector<PdfGlyph> hidden_glyphs;
   std::vector<Rectangle> rules;
   std::vector<Rectangle> shaded_areas;  // Rectangles with a fill other than white.
   std::vector<Rectangle> field_boxes;
@@ -73,5 +75,9 @@ struct PdfDrawing {
 };
 
 PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number);
+
+// Calls `visit_page` for each page of the PDF file `bytes`, in order, unless the file is invalid or
+// has more than kMaxPdfPageCount pages.
+void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawing)>& visit_page);
 
 }  // namespace seqsplit

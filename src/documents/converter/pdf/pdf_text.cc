@@ -258,6 +258,16 @@ void AppendEmbeddedFiles(Document& document, PDFDoc& pdf) {
 
 }  // namespace
 
+void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawing)>& visit_page) {
+  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+  if (!pdf->isOk() || pdf->getNumPages() > kMaxPdfPageCount) return;
+  PageReader reader(bytes, pdf->getNumPages());
+  for (int number = 1; number <= pdf->getNumPages(); ++number) {
+    visit_page(reader.TakePage(number).drawing);
+    ReportPageProgress({number, pdf->getNumPages()});
+  }
+}
+
 Result<Document> ExtractPdfText(std::string_view bytes) {
   const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
   if (pdf->getErrorCode() == errEncrypted) {

@@ -137,6 +137,7 @@ void AddVisibleGlyphs(PageGlyphs page, const PageRendering& rendering, PdfDrawin
     } else {
       // A field's background covers the underscores or dots of its blank.
       drawing.has_hidden_text |= glyph.text != U"_" && glyph.text != U".";
+      drawing.hidden_glyphs.push_back(std::move(glyph));
     }
   }
 }

@@ -46,7 +46,7 @@ def test_fraction_in_the_corner_of_the_only_page_stays(label):
 @pytest.mark.parametrize(
     ("initial", "gap", "rest", "expected_warning"),
     [
-        ("B", 3, "rent is due.", "may be a label"),
+        ("C", 3, "over ten days.", "may be a label"),
         ("S", 7, "pain is large.", "may be a label"),
         ("4", 0, "12 months run.", "one number or several"),
         ("T", 3, "he rent is due.", "[]"),
@@ -75,3 +75,17 @@ def test_name_under_a_wavy_signature_is_current():
     document = convert(draw_pdf(paint))
     assert document["text"] == "John Smith"
     assert "A line crosses" in str(document["warnings"])
+
+
+@pytest.mark.parametrize(
+    ("initial", "rest", "expected_start"),
+    [
+        ("B", "rent is due.", "[large letter: B] rent is due."),
+        ("D", "fees are due.", "[large letter: D] fees are due."),
+        ("B", "RENT AND FEES", "[large letter: B] RENT AND FEES"),
+        ("S", "pain taxes rent in Spain.", "Spain taxes"),
+    ],
+)
+def test_large_letter_joins_a_word_only_with_evidence(initial, rest, expected_start):
+    text = read_words(lambda canvas: draw_drop_cap(canvas, initial, rest, gap=3))
+    assert text.startswith(expected_start)

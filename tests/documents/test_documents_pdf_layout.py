@@ -128,7 +128,8 @@ def test_drawn_icon_is_read_or_has_a_warning(strokes, expected_text):
         ("Q", 6, "WHAT pets", "Q WHAT pets"),
         ("M", 6, "MORGAN pets", "M MORGAN pets"),
         ("S", 6, "mall pets", "Small pets"),
-        ("S", 3, "pain and pets", "Spain and pets"),
+        ("S", 1, "pain and pets", "Spain and pets"),
+        ("S", 3, "pain and pets", "[large letter: S] pain and pets"),
         ("L", 3, "LOYD pets", "LLOYD pets"),
     ],
 )

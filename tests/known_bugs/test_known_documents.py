@@ -129,11 +129,11 @@ def test_docx_text_under_a_box_that_libreoffice_omits_is_omitted():
 def test_pdf_large_label_with_a_narrow_gap_stays_separate():
     def paint(canvas):
         canvas.setFontSize(36)
-        canvas.drawString(72, 686, "B")
+        canvas.drawString(72, 686, "C")
         canvas.setFontSize(12)
-        canvas.drawString(99, 700, "rent is due on the first day")
-        canvas.drawString(99, 686, "of each month of the term.")
+        canvas.drawString(101, 700, "over ten days after the first day")
+        canvas.drawString(101, 686, "of each month of the term.")
 
     document = convert(draw_pdf(paint))
     assert "large letter" in str(document["warnings"])
-    check_known_issue(document["text"].startswith("B rent"), document["text"])
+    check_known_issue(document["text"].startswith("C over"), document["text"])

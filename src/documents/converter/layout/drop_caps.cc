@@ -10,6 +10,7 @@
 
 #include "documents/converter/layout/paragraphs.h"
 #include "documents/converter/layout/text_rows.h"
+#include "documents/converter/markup.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
@@ -98,6 +99,24 @@ bool IsInSequence(const Word& initial, std::span<const Word> large_words) {
          });
 }
 
+// Returns the leading letters of `text` in lower case.
+std::u32string GetLeadingLetters(const std::string& text) {
+  std::u32string letters = ConvertToUtf32(text);
+  letters.erase(letters.begin(), std::ranges::find_if(letters, u_isalpha));
+  letters.erase(std::ranges::find_if_not(letters, u_isalpha), letters.end());
+  std::ranges::transform(letters, letters.begin(), u_tolower);
+  return letters;
+}
+
+// Returns whether `initial` touches `rest`, or both form a word of the dictionary or of `words`.
+bool HasDropCapEvidence(const Word& initial, const Word& rest, std::span<const Word> words) {
+  const std::u32string joined = GetLeadingLetters(initial.text + rest.text);
+  return rest.box.left - initial.box.right < kMinSpaceEm * rest.font_size ||
+         IsInDictionary(joined) ||
+         std::ranges::any_of(
+             words, [&](const Word& word) { return GetLeadingLetters(word.text) == joined; });
+}
+
 }  // namespace
 
 void RaiseDropCaps(PageContent& content) {
@@ -125,7 +144,14 @@ void RaiseDropCaps(PageContent& content) {
     const bool is_label = (is_ambiguous_letter || (is_digit && !continues_number)) &&
                           IsInSequence(initial, large_words);
     initial.has_space_after |= is_label || !StartsWord(initial, *first);
-    content.has_ambiguous_initial |= is_ambiguous_letter;
+    if (is_ambiguous_letter && !initial.has_space_after &&
+        !HasDropCapEvidence(initial, *first, words)) {
+      // "B rent" and "Brent" have the same drawing, so the text states what is printed.
+      initial.text = FormatAnnotation("large letter", initial.text);
+      initial.has_space_after = true;
+    } else {
+      content.has_ambiguous_initial |= is_ambiguous_letter;
+    }
     content.has_ambiguous_digits |=
         is_digit && std::isdigit(static_cast<unsigned char>(first->text[0]));
     initial.box.top = first->box.top;

@@ -217,6 +217,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A PDF's watermark was left out without a warning](watermark-left-out-silently.md)
 - [A step number joined the number beside it](step-number-joined-a-number.md)
 - [A drop cap left a name](drop-cap-left-a-name.md)
+- [A court caption was divided between two signature blocks](caption-above-signature-blocks.md)
 - [A wavy signature deleted a name](wavy-signature-deleted-a-name.md)
 - [A PDF's amounts left their labels, and wrapped cells their rows](pdf-amounts-left-their-labels.md)
 - [A PDF's text was dropped or changed where the page had two readings](ambiguous-pdf-text-was-dropped.md)

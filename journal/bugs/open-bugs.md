@@ -15,7 +15,7 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A blurred word of another script in an OCR layer | Its language may not be installed, so a failed recognition is no evidence ([blurred-word-in-an-ocr-layer.md](blurred-word-in-an-ocr-layer.md)) |
 | Word text under a box that LibreOffice omits or lays out differently | Only Word with the author's fonts has the author's layout ([text-under-a-box.md](text-under-a-box.md)) |
 | A large label that forms a word with the next | "C over" has the drawing of the ordinary drop caps "T here" and "S hall" ([drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
-| A court caption above signature blocks | The parties' names above their blocks have the same drawing, and need that order. No word is lost, and each block stays whole. Without a test |
+| A court caption without "v." or a divider, above signature blocks | The parties' names above their blocks have the same drawing, and need that order ([caption-above-signature-blocks.md](caption-above-signature-blocks.md)) |
 | A deletion in colour | The same bytes are a correct file with another meaning ([deletion-by-colour.md](deletion-by-colour.md)) |
 | A long line through a PDF's text | A chart's line has the same drawing, unless the line is an annotation or crosses table cells ([wavy-and-long-strikes.md](wavy-and-long-strikes.md)) |
 | White text in a file with a paint that can be behind it | The painting order and the scope of a fill exclude the other paints. The rest needs the coordinates of text, and so a layout engine ([unrelated-paint-exposed-white-text.md](unrelated-paint-exposed-white-text.md)) |

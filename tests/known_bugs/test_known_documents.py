@@ -13,7 +13,7 @@ from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
 from documents.test_documents_pdf_cells import build_gapped_row_pdf
-from documents.test_documents_pdf_drawing import CLAUSE
+from documents.test_documents_pdf_drawing import CLAUSE, draw_lines
 from documents.test_documents_pdf_layout import draw_tick_between_lines
 from documents.test_documents_pdf_visibility import blur_amount, draw_clauses_and_fee
 from documents.test_documents_shapes import WHITE_BOX, build_anchor
@@ -137,3 +137,13 @@ def test_pdf_large_label_with_a_narrow_gap_stays_separate():
     document = convert(draw_pdf(paint))
     assert "large letter" in str(document["warnings"])
     check_known_issue(document["text"].startswith("C over"), document["text"])
+
+
+@mark_known_issue("the names above two signature blocks have the same drawing")
+def test_pdf_caption_without_versus_precedes_both_signature_blocks():
+    def paint(canvas):
+        draw_lines(canvas, ["In re ACME CORP.,", "Debtor.", "", "By: Ann", "Date: May 1"], x=72)
+        draw_lines(canvas, ["Case 24-1234", "STIPULATION", "", "By: Bob", "Date: May 2"], x=330)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text.index("STIPULATION") < text.index("By: Ann"), text)

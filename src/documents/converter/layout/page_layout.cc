@@ -5,6 +5,8 @@
 #include <cmath>
 #include <functional>
 #include <optional>
+#include <regex>
+#include <tuple>
 #include <utility>
 
 #include "documents/converter/layout/aligned_tables.h"
@@ -68,6 +70,52 @@ size_t CountRowsBeforeValues(std::span<const TextRow> rows) {
     if (2 * value_count > end - begin) return begin;
   }
   return rows.size();
+}
+
+// Returns the number of the first `rows` that are a court caption above signature blocks, or else
+// the number of `rows`. Only its words distinguish a caption from the names above the blocks.
+size_t CountCaptionRows(std::span<const TextRow> rows, const Rectangle& first_column) {
+  static const std::regex kVersus(R"(-?(vs?\.?|versus|against)-?)", std::regex::icase);
+  constexpr size_t kMaxVersusBytes = 9;
+  const auto has_left_text = [&](const TextRow& row) {
+    return row[0].box.left < first_column.right;
+  };
+  size_t min_count = 0, field_index = 0;
+  for (; field_index < rows.size(); ++field_index) {
+    const TextRow& row = rows[field_index];
+    const auto phrases = SplitRow(row, 2);
+    const std::string text = FormatWords(phrases[0]);
+    if (text.size() <= kMaxVersusBytes && std::regex_match(text, kVersus)) {
+      min_count = field_index + 2;  // The other party follows.
+    } else if (std::ranges::any_of(phrases, [](std::span<const Word> phrase) {
+                 return phrase[0].text == ")" || (phrase.size() == 1 && phrase[0].text == "§");
+               })) {
+      min_count = std::max(min_count, field_index + 1);
+    } else if (has_left_text(row) && text.contains(':') && min_count > 0) {
+      break;
+    }
+  }
+  if (field_index == rows.size() || min_count > field_index) return rows.size();
+  // A financial table also has separate parentheses, but no fields on its right side.
+  const auto has_right_field = [&](const TextRow& row) {
+    return std::ranges::any_of(row, [&](const Word& word) {
+      return word.box.left > first_column.right && word.text.ends_with(':');
+    });
+  };
+  if (std::ranges::count_if(rows.subspan(field_index), has_right_field) < 2) return rows.size();
+  // The names above the blocks follow the widest vertical gap.
+  const auto get_pitch = [&](size_t index) {
+    return rows[index][0].box.bottom - rows[index - 1][0].box.bottom;
+  };
+  size_t count = field_index;
+  for (size_t index = field_index; index >= min_count; --index) {
+    if (get_pitch(index) > get_pitch(count) + kAlignmentTolerance ||
+        (index + 1 == count && index > min_count &&
+         get_pitch(index) > get_pitch(count) - kAlignmentTolerance && has_left_text(rows[index]) &&
+         rows[index].back().box.left > first_column.right))
+      count = index;
+  }
+  return count;
 }
 
 struct ColumnStatistics {
@@ -257,8 +305,11 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
     std::vector<TextLine> block_lines;
     // Narrow gutters can extend a block past the end of its columns, so they are the second choice.
     for (const bool allows_narrow_gutters : {false, true}) {
-      const auto [row_count, intervals] =
+      auto [row_count, intervals] =
           FindBlock(std::span(rows).subspan(begin), allows_narrow_gutters);
+      const auto candidate = std::span(rows).subspan(begin, row_count);
+      if (const size_t count = CountCaptionRows(candidate, intervals[0]); count < row_count)
+        std::tie(row_count, intervals) = FindBlock(candidate.first(count), allows_narrow_gutters);
       if (row_count == block.size()) break;
       block = std::span(rows).subspan(begin, row_count);
       end = begin + CountRowsBeforeValues(block);

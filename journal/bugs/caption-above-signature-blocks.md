@@ -1,0 +1,11 @@
+# A court caption was divided between two signature blocks
+
+**Cause.** Rows that share a gutter form one block, and a block with two labelled fields on each side is read by columns. So the case number followed the left signature.
+
+**Options.** Ending the block at a blank line, or where the sides have different line counts, would also separate the parties' names from their signatures. They have the drawing of a caption. Neither was built.
+
+**Fix.** A "v." line or a divider of ")" or "§" identifies a caption. It ends at the widest vertical gap before the first field on the left, and is laid out as a block of its own.
+
+**Limit.** This is a rule about words, not geometry. A caption with neither sign is still read by columns.
+
+**Test.** `test_caption_precedes_both_signature_blocks`.

@@ -1,0 +1,27 @@
+"""A court caption that shares its gutter with signature blocks precedes both blocks."""
+
+import pytest
+from document_support import convert, draw_pdf
+
+from documents.test_documents_pdf_drawing import draw_lines
+
+
+@pytest.mark.parametrize(
+    ("versus", "divider"), [("v.", ""), ("-against-", ""), ("vs.", ")"), ("and", ")")]
+)
+@pytest.mark.parametrize("pitch", [14, 28])
+def test_caption_precedes_both_signature_blocks(versus, divider, pitch):
+    parties = ["ACME CORP.,", "Plaintiff,", versus, "BOLT LLC,", "Defendant."]
+    left_block = ["SMITH LLP", "By: Ann Smith", "Title: Partner", "Date: May 1"]
+    right_block = ["JONES LLP", "By: Bob Jones", "Title: Counsel", "Date: May 2"]
+
+    def paint(canvas):
+        draw_lines(canvas, parties, x=72, y=700, pitch=pitch)
+        draw_lines(canvas, [divider] * 5, x=290, y=700, pitch=pitch)
+        draw_lines(canvas, ["Case No.: 24-1234", "", "STIPULATION"], x=330, y=700, pitch=pitch)
+        draw_lines(canvas, left_block, x=72, y=700 - 6 * pitch)
+        draw_lines(canvas, right_block, x=330, y=700 - 6 * pitch)
+
+    text = " ".join(convert(draw_pdf(paint))["text"].split())
+    assert text.endswith(" ".join(left_block + right_block))
+    assert all(phrase in text for phrase in [*parties, "Case No.: 24-1234", "STIPULATION"])

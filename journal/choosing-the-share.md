@@ -66,3 +66,9 @@ Most of the gain in capacity therefore comes from reading less, not from computi
 
 That run also showed queued requests reading 12% and finishing late. The occupied time was divided by the whole number of such plans that fit
 side by side, so 12% on three nodes counted as cheaper than 8% on four.
+
+## The margin of a longer prompt
+
+Where even the idle cluster has little slack, the planner admits a plan with less than its 8% margin, since the alternative is a refusal. That applied to each variant by itself.
+With a deadline of 10 s, [six machines](two-releases-in-the-office.md) therefore read 24% at a predicted 9.9 s instead of 12% in 5 s, and two of four requests missed.
+Now only the variant with the earliest first token can be taken without the margin.

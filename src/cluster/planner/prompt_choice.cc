@@ -74,6 +74,15 @@ std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const 
     }
   }
   if (choices.empty()) return std::unexpected(std::move(refusal));
+  // The planner reduces the margin only to avoid a refusal, which a faster variant does as well.
+  const auto get_time = [](const PromptChoice& choice) {
+    return choice.proposal.predicted_first_token_time;
+  };
+  const Duration min_time = get_time(*std::ranges::min_element(choices, {}, get_time));
+  std::erase_if(choices, [&](const PromptChoice& choice) {
+    return get_time(choice) >
+           std::max(min_time, ScaleDuration(variants[choice.index].deadline, 1 / kMinMarginFactor));
+  });
 
   const auto get_occupied_seconds = [&](const PromptChoice& choice) {
     return ComputeOccupiedSeconds(view, choice.proposal);

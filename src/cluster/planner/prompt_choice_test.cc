@@ -55,6 +55,17 @@ TEST_F(PromptChoiceTest, ReadsEverythingIfTheDeadlineAllows) {
   EXPECT_EQ(choice.proposal.selection_score, 0);
 }
 
+TEST_F(PromptChoiceTest, OnlyTheShortestVariantGivesUpTheMargin) {
+  const auto choose_without_margin = [&](int index) {
+    const Duration time =
+        Planner(settings_).ProposePlan(view_, variants_[index]).value().predicted_first_token_time;
+    for (NewRequest& variant : variants_) variant.deadline = time + time / 100;
+    return ChooseAtRate(0).value().index;
+  };
+  EXPECT_EQ(choose_without_margin(1), 2);
+  EXPECT_EQ(choose_without_margin(2), 2);
+}
+
 TEST_F(PromptChoiceTest, ReadsACachedContractWholeUnderLoad) {
   const Proposal cached = Planner(settings_).ProposePlan(view_, MakeRequest(12000, 60)).value();
   variants_[0].reusable = {{cached.plan, ListHoldings(cached.plan, cached.placement)}};

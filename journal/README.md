@@ -76,6 +76,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Routing by the model's own state](request-routing.md)
 - [Routing on six machines](routing-in-the-office.md)
 - [Two releases on the same six machines](two-releases-in-the-office.md)
+- [7-bit products for selected passages](seven-bit-passages.md)
 - [Scoring selection steps](scoring-selection.md)
 - [Choosing how much of a contract to read](choosing-the-share.md)
 - [Embedding a document on several machines](distributed-embedding.md)

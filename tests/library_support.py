@@ -5,7 +5,7 @@ import json
 import re
 
 import jsonschema
-from api_support import CHAT_PATH, build_chat_body, create_key
+from api_support import CHAT_PATH, build_chat_body
 
 BOUNDARY = "b0undary"
 
@@ -32,8 +32,8 @@ def build_file_question(file_id, question="Rent?", **fields):
 class LibraryUser:
     """A new person. `node` is the node that they call."""
 
-    def __init__(self, cluster, name):
-        key = create_key(cluster, name)
+    def __init__(self, cluster, name, **fields):
+        key = cluster.nodes[0].request_json("/v1/admin/keys", {"name": name, **fields})
         self.id, self.api_key, self.node = key["id"], key["api_key"], cluster.nodes[0]
 
     @functools.cached_property

@@ -24,7 +24,7 @@ class ClusterClient {
 
   // Returns `query(read_registry)`, which is a Result, unless one of its reads fails.
   template <typename Query>
-  auto QueryRegistry(Query query) -> std::invoke_result_t<Query, const RegistryReader&> {
+  auto QueryRegistry(const Query& query) -> std::invoke_result_t<Query, const RegistryReader&> {
     Status status;
     auto result = query(CreateRegistryReader(status));
     SEQSPLIT_RETURN_IF_ERROR(status);

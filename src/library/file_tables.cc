@@ -7,7 +7,9 @@
 namespace seqsplit {
 namespace {
 
-constexpr std::chrono::seconds kReloadInterval(2);  // Of an incomplete table.
+constexpr std::chrono::seconds kIncompleteTableLifetime(2);
+// An unconfirmed change has no log line while its node is down, or if a crash has lost that line.
+constexpr std::chrono::seconds kTableLifetime(3600);
 constexpr std::chrono::minutes kPersonalTableLifetime(10);
 
 // A page of a list has about 100 files, and takes as long as the lists of 5 single files.
@@ -16,6 +18,11 @@ bool IsReloadFaster(size_t changed_file_count, size_t file_count) {
 }
 
 }  // namespace
+
+bool FileTables::OwnerState::IsOutdated() const {
+  return table && Clock::now() >= reload_time + (table->is_complete ? kTableLifetime
+                                                                    : kIncompleteTableLifetime);
+}
 
 Result<uint64_t> FileTables::ApplyChangeLogs() {
   const std::scoped_lock log_lock(log_mutex_);
@@ -79,10 +86,9 @@ Result<std::shared_ptr<const FileTable>> FileTables::LoadTable(const std::string
   const std::scoped_lock load_lock(state->load_mutex);
   lock.lock();
   std::set<std::string> file_ids = std::exchange(state->changed_file_ids, {});
-  const bool reloads =
-      std::exchange(state->needs_reload, false) ||
-      IsReloadFaster(file_ids.size(), state->table->files.size()) ||
-      (Clock::now() >= state->reload_time + kReloadInterval && !state->table->is_complete);
+  const bool reloads = std::exchange(state->needs_reload, false) ||
+                       IsReloadFaster(file_ids.size(), state->table->files.size()) ||
+                       state->IsOutdated();
   if (!reloads && file_ids.empty()) return state->table;
   lock.unlock();
 
@@ -112,11 +118,10 @@ void FileTables::DropUnusedTables(const std::set<std::string>& matter_ids) {
   });
 }
 
-bool FileTables::HasIncompleteTable() const {
+bool FileTables::HasOutdatedTable() const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(owners_, [](const auto& entry) {
-    return IsMatterPrincipal(entry.first) && entry.second->table &&
-           !entry.second->table->is_complete;
+    return IsMatterPrincipal(entry.first) && entry.second->IsOutdated();
   });
 }
 

@@ -24,7 +24,8 @@ class FileTables {
   // Drops the tables of all other matters, and those of people that have not been used lately.
   void DropUnusedTables(const std::set<std::string>& matter_ids);
 
-  bool HasIncompleteTable() const;
+  // True if the next LoadTable of some matter would list all its files again.
+  bool HasOutdatedTable() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -35,6 +36,8 @@ class FileTables {
     std::set<std::string> changed_file_ids;
     bool needs_reload = true;
     Clock::time_point reload_time;
+
+    bool IsOutdated() const;
   };
 
   void ApplyChangeLog(const std::vector<FileLogLine>& previous,

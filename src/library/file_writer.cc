@@ -13,6 +13,12 @@ namespace {
 
 std::string GenerateChangeId() { return EncodeHex(GenerateRandomBytes(6)); }
 
+// Only such an ID may become a field of a log line.
+bool HasFileIdFormat(const std::string& id) {
+  return id.size() == 29 && id.starts_with("file-") &&
+         id.find_first_not_of("0123456789abcdef", 5) == std::string::npos;
+}
+
 Status CheckWriteAccess(const RegistryReader& read_registry, const LibraryUser& user,
                         const std::string& owner_id) {
   if (owner_id != user.person_id)
@@ -75,7 +81,7 @@ Status FileWriter::FinishWrite(const std::string& write_log_key, const FileLogLi
 
 Status FileWriter::DeleteFile(const LibraryUser& user, const std::string& owner_id,
                               const std::string& file_id) {
-  if (file_id.empty()) return MakeUnknownFileError();
+  if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
   SEQSPLIT_ASSIGN_OR_RETURN(const ManifestList list, ListManifests(client_, owner_id, file_id));
   if (list.manifests.empty() && !list.is_complete) return MakeUnreachableFileError();
   // Concurrent or repeated uploads can have given the file several blobs.
@@ -84,17 +90,18 @@ Status FileWriter::DeleteFile(const LibraryUser& user, const std::string& owner_
     if (std::ranges::count(lines, manifest.blob_id, &FileLogLine::blob_id) == 0)
       lines.push_back({GenerateChangeId(), owner_id, file_id, manifest.blob_id, true});
   }
+  // An earlier attempt can have left its marker without its log line. This change confirms both.
+  if (lines.empty()) lines.push_back({GenerateChangeId(), owner_id, file_id});
   const std::string tag = ListContextTags({.id = file_id, .owner_id = owner_id}).back();
-  return client_.ChangeRegistry(
+  const Status status = client_.ChangeRegistry(
       user.registry_key,
       [=, node_id = node_id_](const RegistryReader& read_registry) -> Result<RegistryChange> {
         SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, owner_id));
-        // The core reports this error only once any earlier deletion is confirmed.
-        if (lines.empty()) return MakeUnknownFileError();
         RegistryChange change = BuildAnnouncement(read_registry, node_id, lines);
         change.erased_context_tags = {tag};
         return change;
       });
+  return status && list.manifests.empty() ? MakeUnknownFileError() : status;
 }
 
 Status FileWriter::AnnounceUnknownChanges() {

@@ -247,7 +247,7 @@ void Library::RunMaintenance(const std::stop_token& stop_token) {
         std::set<std::string> matter_ids;
         for (const MatterEntry& matter : matters) matter_ids.insert(matter.id);
         tables_.DropUnusedTables(matter_ids);
-        has_changed |= tables_.HasIncompleteTable();
+        has_changed |= tables_.HasOutdatedTable();
         std::ignore = EraseExpiredMatters(matters);
         std::ignore = writer_.FinishInterruptedWrites();
       }

@@ -104,8 +104,11 @@ std::vector<MatterEntry> ListMatterEntries(const RegistryReader& read_registry,
   return matters;
 }
 
-std::vector<MatterMember> ListMatterMembers(const RegistryReader& read_registry) {
-  return ParseEntries<MatterMember>(read_registry(kMemberKeyPrefix));
+std::vector<MatterMember> ListMatterMembers(const RegistryReader& read_registry,
+                                            const std::string& matter_id) {
+  RegistryEntries entries = read_registry(kMemberKeyPrefix);
+  std::erase_if(entries, [&](const auto& entry) { return !entry.first.ends_with(matter_id); });
+  return ParseEntries<MatterMember>(entries);
 }
 
 WriteRegistryCall BuildMatterWrite(const RegistryReader& read_registry, MatterEntry matter,

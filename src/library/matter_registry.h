@@ -59,8 +59,9 @@ std::vector<MatterEntry> ListMatterEntries(const RegistryReader& read_registry);
 std::vector<MatterEntry> ListMatterEntries(const RegistryReader& read_registry,
                                            const LibraryUser& user);
 
-// Returns the members of all matters, also of erased ones.
-std::vector<MatterMember> ListMatterMembers(const RegistryReader& read_registry);
+// With an empty `matter_id`, returns the members of all matters, also of erased ones.
+std::vector<MatterMember> ListMatterMembers(const RegistryReader& read_registry,
+                                            const std::string& matter_id);
 
 // Every change of a matter or a member must be ordered. The write records an activity at `time`.
 WriteRegistryCall BuildMatterWrite(const RegistryReader& read_registry, MatterEntry matter,

@@ -125,6 +125,8 @@ def test_only_members_share_a_context_and_it_is_erased_with_its_file(cluster, an
     for owner_id in (None, eve.create_matter()):
         assert eve.count_cached_tokens(eve.upload_file(owner_id, lease)["id"]) == 0
 
+    reply = ana.request_json("POST", CHAT_PATH, build_file_question(kept_id))
+    ana.request_json("DELETE", f"/v1/records/{reply['id']}")
     ana.delete_file(matter_id, file_id)
     assert ben.count_cached_tokens(ana.upload_file(matter_id, lease)["id"]) == 0
     assert ana.count_cached_tokens(kept_id, "Term?") > MIN_SHARED_TOKEN_COUNT

@@ -154,6 +154,24 @@ def test_upload_to_the_same_path_is_idempotent(cluster, user):
     assert user.list_file_ids(None) == set()
 
 
+def test_upload_with_an_encoding_replaces_its_failed_attempt(user):
+    matter_id = user.create_matter()
+    path = f"/v1/vector_stores/{matter_id}/files"
+    body, headers = encode_form(
+        "Die Miete beträgt 5 €.".encode("cp1252"), attributes='{"path": "a"}'
+    )
+    failed, repeated, converted = (
+        user.request_json("POST", path + query, body, headers=headers)
+        for query in ("", "", "?encoding=windows-1252")
+    )
+    assert (failed["status"], repeated["id"], converted["status"]) == (
+        "failed",
+        failed["id"],
+        "completed",
+    )
+    assert user.list_file_ids(matter_id) == {converted["id"]}
+
+
 def test_largest_file_returns_whole_and_a_larger_one_is_refused(cluster, user):
     content = random.Random(1).randbytes(32 << 20)
     file = user.upload_file(None, content, purpose="seqsplit.data")

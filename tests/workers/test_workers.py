@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, build_chat_body, create_key
+from library_support import LibraryUser
 from local_cluster import run_seqsplit, wait_until
 from machine import parse_join_arguments
 from worker_support import (
@@ -88,6 +89,25 @@ def test_restricted_person_and_group_get_no_worker(small_cluster):
         wait_until(is_answered, 120)
     error = cluster.run_command("workers", "restrict", "--group", "partner", check=False).stderr
     assert "Nobody is in this group" in error
+
+
+def test_matter_with_a_restricted_member_gets_no_worker(small_cluster):
+    cluster = small_cluster
+    start_worker(cluster, "laptop", *WORKER_FLAGS)
+    author, member = LibraryUser(cluster, "Ada"), LibraryUser(cluster, "Bob", group="partners")
+    matter_id = author.create_matter()
+    author.set_member(matter_id, member, "read")
+
+    def is_answered():
+        body = build_chat_body(secrets.token_hex(8) + LONG_PROMPT, 2)
+        with author.open_url("POST", CHAT_PATH, body, matter_id=matter_id) as response:
+            return response.status == 200
+
+    wait_until(is_answered, 120)
+    cluster.run_command("workers", "restrict", "--group", "partners")
+    assert not is_answered()
+    author.set_member(matter_id, member, None)
+    wait_until(is_answered, 120)
 
 
 @pytest.mark.parametrize("path", [CHAT_PATH, "/v1/prefill"])

@@ -30,7 +30,8 @@ constexpr std::chrono::minutes kQueueTimeout(5);
 
 struct Upload {
   FileInfo file;
-  std::string_view bytes;  // A view of the request's body.
+  std::string_view bytes;      // A view of the request's body.
+  std::string failed_file_id;  // Of an equal file whose conversion failed.
 };
 
 ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& owner_id) {
@@ -79,6 +80,11 @@ ApiResult<std::optional<FileInfo>> UpdateEqualFile(const LibraryUser& user, Libr
   for (const auto& [id, stored] : table->files) {
     if (stored->sha256 != sha256 || stored->name != file.name || stored->purpose != file.purpose ||
         json::parse(stored->attributes_json).value("path", json()) != path) {
+      continue;
+    }
+    // The cause can be a timeout, or a text encoding that the request now names.
+    if (!stored->error_code.empty()) {
+      upload.failed_file_id = id;
       continue;
     }
     file.id = id;
@@ -145,14 +151,19 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     FileText text;
     if (!document.text.empty())
       text = BuildFileText(std::move(document.text), std::move(document.warnings));
-    return library.StoreFile(user, upload.file, upload.bytes, text);
+    if (!upload.file.error_code.empty()) upload.file.id = std::exchange(upload.failed_file_id, "");
+    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file,
+                              library.StoreFile(user, upload.file, upload.bytes, text));
+    if (!upload.failed_file_id.empty())
+      std::ignore = library.DeleteFile(user, owner_id, upload.failed_file_id);
+    return file;
   });
 }
 
 std::string ParseAttributes(RequestFields& fields) {
   const json* attributes = fields.GetJson("attributes");
   if (attributes == nullptr) return "{}";
-  const std::string text = attributes->dump();
+  std::string text = attributes->dump();
   bool is_valid = attributes->is_object() && attributes->size() <= kMaxAttributeCount &&
                   text.size() <= kMaxAttributesJsonBytes;
   for (const auto& [key, value] : attributes->items()) {

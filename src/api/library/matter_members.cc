@@ -21,9 +21,9 @@ Result<MatterMember> BuildMember(const RegistryReader& read_registry, const std:
 }  // namespace
 
 std::map<std::string, std::vector<NamedMember>> ListNamedMembers(
-    const RegistryReader& read_registry) {
+    const RegistryReader& read_registry, const std::string& matter_id) {
   std::multimap<std::string, MatterMember> members_by_person;
-  for (const MatterMember& member : ListMatterMembers(read_registry))
+  for (const MatterMember& member : ListMatterMembers(read_registry, matter_id))
     members_by_person.emplace(member.person_id, member);
   std::map<std::string, std::vector<NamedMember>> members;
   for (const Person& person : ListPeople(read_registry)) {
@@ -52,7 +52,7 @@ Result<RegistryChange> BuildMemberChange(const RegistryReader& read_registry,
   SEQSPLIT_ASSIGN_OR_RETURN(const MatterEntry matter,
                             FindMatter(read_registry, user, matter_id,
                                        is_leaving ? MatterRole::kRead : MatterRole::kEdit));
-  std::vector<NamedMember> others = ListNamedMembers(read_registry)[matter_id];
+  std::vector<NamedMember> others = ListNamedMembers(read_registry, matter_id)[matter_id];
   const size_t erased_count = std::erase_if(
       others, [&](const NamedMember& member) { return member.person_id == person_id; });
   if (matter.role == MatterRole::kEdit && role != MatterRole::kEdit && IsOrphaned(others)) {
@@ -73,7 +73,8 @@ Result<RegistryChange> BuildReassignment(const RegistryReader& read_registry,
                                          const std::string& matter_id,
                                          const Reassignment& reassignment, LibraryTime time) {
   SEQSPLIT_ASSIGN_OR_RETURN(MatterEntry matter, FindMatter(read_registry, matter_id));
-  if (!IsOrphaned(ListNamedMembers(read_registry)[matter_id])) return MakeUnknownMatterError();
+  if (!IsOrphaned(ListNamedMembers(read_registry, matter_id)[matter_id]))
+    return MakeUnknownMatterError();
   SEQSPLIT_ASSIGN_OR_RETURN(
       const MatterMember member,
       BuildMember(read_registry, matter_id, reassignment.person_id, MatterRole::kEdit));

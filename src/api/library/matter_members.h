@@ -11,9 +11,9 @@ struct NamedMember : MatterMember {
   bool has_access = false;  // The person has a key that opens the matter, or will once confirmed.
 };
 
-// By matter ID. Purged people are left out.
+// As ListMatterMembers, by matter ID and without purged people.
 std::map<std::string, std::vector<NamedMember>> ListNamedMembers(
-    const RegistryReader& read_registry);
+    const RegistryReader& read_registry, const std::string& matter_id);
 
 // True if no editor has access.
 bool IsOrphaned(const std::vector<NamedMember>& members);

@@ -26,7 +26,7 @@ ApiResult<HttpResponse> ListColleagues(RequestContext& context, Library& library
 Result<json::array_t> FormatMembers(Library& library, const std::string& matter_id) {
   return library.GetClient().QueryRegistry(
       [&](const RegistryReader& read_registry) -> Result<json::array_t> {
-        auto members = ListNamedMembers(read_registry);
+        auto members = ListNamedMembers(read_registry, matter_id);
         json::array_t items;
         for (const NamedMember& member : members[matter_id]) {
           items.push_back({{"id", member.person_id},
@@ -82,7 +82,7 @@ ApiResult<HttpResponse> ListOrphanedMatters(RequestContext& context, Library& li
   json items = json::array();
   SEQSPLIT_RETURN_IF_ERROR(
       library.GetClient().QueryRegistry([&](const RegistryReader& read_registry) {
-        auto members = ListNamedMembers(read_registry);
+        auto members = ListNamedMembers(read_registry, /*matter_id=*/"");
         for (const MatterEntry& matter : ListMatterEntries(read_registry)) {
           if (!IsOrphaned(members[matter.id])) continue;
           json names = json::array();

@@ -1,5 +1,8 @@
 #include "api/requests/document_conversion.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <future>
 #include <thread>
 
@@ -12,6 +15,8 @@ namespace seqsplit {
 namespace {
 
 constexpr auto kResultPollInterval = std::chrono::milliseconds(2);
+constexpr int kBackgroundNiceValue = 19;
+constexpr auto kBackgroundTimeout = std::chrono::minutes(4);
 
 ApiError ConvertDocumentError(const Error& error) {
   switch (error.code) {
@@ -27,12 +32,16 @@ ApiError ConvertDocumentError(const Error& error) {
 }
 
 ApiResult<ConvertedFile> RunConversion(const RequestContext& context, std::string_view bytes,
-                                       std::atomic<OcrProgress>* progress,
+                                       ConversionMode mode, std::atomic<OcrProgress>* progress,
                                        std::stop_token stop_token) {
   ConversionOptions options{.report_progress = [&](const OcrProgress& value) { *progress = value; },
                             .stop_token = std::move(stop_token)};
   if (std::string encoding = context.GetRequest().GetQueryValue("encoding"); !encoding.empty()) {
     options.text_encoding = std::move(encoding);
+  }
+  if (mode == ConversionMode::kBackground) {
+    setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);  // The converter inherits it.
+    options.timeout = options.ocr_page_timeout = kBackgroundTimeout;
   }
   Result<Document> document = ConvertDocument(bytes, options);
   if (!document) return std::unexpected(ConvertDocumentError(document.error()));
@@ -54,10 +63,10 @@ Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestC
 }
 
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
-                                                std::string_view bytes, bool streams_progress) {
+                                                std::string_view bytes, ConversionMode mode) {
   std::atomic<OcrProgress> latest_progress;
   std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
-      std::bind_front(RunConversion, std::cref(context), bytes, &latest_progress));
+      std::bind_front(RunConversion, std::cref(context), bytes, mode, &latest_progress));
   std::future<ApiResult<ConvertedFile>> result = task.get_future();
   const std::jthread thread(std::move(task));  // Its destructor stops the conversion.
   const auto strand = co_await boost::asio::this_coro::executor;
@@ -66,7 +75,8 @@ Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
   while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     const OcrProgress progress = latest_progress;
     const auto now = std::chrono::steady_clock::now();
-    if (streams_progress && progress.page_count > 0 && now >= next_event_time) {
+    if (mode == ConversionMode::kWithProgress && progress.page_count > 0 &&
+        now >= next_event_time) {
       next_event_time = now + kKeepAliveInterval;
       co_await context.exchange.SendEvents(FormatProgressEvent(progress));
     }

@@ -12,14 +12,19 @@ struct ConvertedFile {
   size_t token_count = 0;
 };
 
+enum class ConversionMode : uint8_t {
+  kInteractive,
+  kWithProgress,  // OCR starts an event stream and sends its progress there.
+  kBackground,    // It has the lowest CPU priority, and longer timeouts for that.
+};
+
 // Fails as busy. A flex request waits until its deadline.
 Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestContext& context);
 
 // Converts `bytes` on a thread of its own, with the text encoding of the request's query. The
 // caller holds a result of AcquireConversionPermit. Cancelling the coroutine stops the conversion.
-// With `streams_progress`, OCR starts an event stream and sends its progress there.
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes,
-                                                bool streams_progress = false);
+                                                ConversionMode mode = ConversionMode::kInteractive);
 
 }  // namespace seqsplit

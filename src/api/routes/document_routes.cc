@@ -21,7 +21,9 @@ RouteResult ConvertUpload(RequestContext& context) {
   const bool is_streamed = context.GetRequest().GetQueryValue("stream") == "true";
   SEQSPLIT_ASSIGN_OR_CO_RETURN(SharedQuota::Permit permit,
                                co_await AcquireConversionPermit(context));
-  const ApiResult<ConvertedFile> file = co_await ConvertFile(context, context.body, is_streamed);
+  const ApiResult<ConvertedFile> file = co_await ConvertFile(
+      context, context.body,
+      is_streamed ? ConversionMode::kWithProgress : ConversionMode::kInteractive);
   permit.reset();
   // A refusal before the first event keeps its status code.
   if (is_streamed && (file || context.exchange.GetSentStatus() != 0)) {

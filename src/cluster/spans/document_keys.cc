@@ -65,6 +65,12 @@ std::string ComputeStoredDocumentKey(const wire::ResponseHeader& header) {
   return ComputeShortDocumentKey(header, step_count * kShortDocumentTokenStep);
 }
 
+bool HasFileOfSharedMatter(const wire::ResponseHeader& header) {
+  return std::ranges::any_of(header.context_tags(), [&](const std::string& tag) {
+    return header.cache_scope().ends_with(GetMatterScope(tag));
+  });
+}
+
 }  // namespace
 
 std::string ComputeDocumentKey(const wire::ResponseHeader& header) {
@@ -90,7 +96,10 @@ wire::ContextErasure BuildContextErasure(const wire::ResponseHeader& header) {
   erasure.set_response_id(header.response_id());
   erasure.set_principal(header.principal());
   erasure.set_cache_scope(header.cache_scope());
-  for (const std::string& key : ListBlockPrefixKeys(header)) erasure.add_document_keys(key);
+  // A matter's file outlasts the record, so the other members keep their context of it.
+  if (!HasFileOfSharedMatter(header)) {
+    for (const std::string& key : ListBlockPrefixKeys(header)) erasure.add_document_keys(key);
+  }
   if (!header.is_temporary()) erasure.set_stored_document_key(ComputeStoredDocumentKey(header));
   return erasure;
 }

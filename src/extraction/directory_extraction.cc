@@ -10,6 +10,7 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "calibration/work_log.h"
+#include "documents/document_files.h"
 #include "model/progress_bar.h"
 
 namespace seqsplit {
@@ -44,46 +45,10 @@ Result<std::string> CheckOutputIsOwn(const fs::path& output_path) {
                    output_path.string());
 }
 
-// These are hidden files, those that Word and Windows leave, and the outputs of earlier runs.
-bool IsIgnored(const fs::path& path) {
-  const std::string name = path.filename();
+bool IsEarlierOutput(const fs::path& path) {
   std::error_code ignored_error;
-  return name.starts_with('.') || name.starts_with("~$") || name == "Thumbs.db" ||
-         name == "desktop.ini" || name.ends_with(kProgressSuffix) ||
+  return path.string().ends_with(kProgressSuffix) ||
          fs::exists(GetProgressPath(path), ignored_error);
-}
-
-// Returns whether `path` is `directory / prefix` or above it in the walk, as a link can be.
-bool IsAncestor(const fs::path& path, const fs::path& directory, const fs::path& prefix) {
-  std::error_code ignored_error;
-  return fs::equivalent(path, directory / prefix, ignored_error) ||
-         (!prefix.empty() && IsAncestor(path, directory, prefix.parent_path()));
-}
-
-// Appends a row for each file under `directory`, and for each subdirectory that cannot be listed.
-void AppendRows(const fs::path& directory, const fs::path& prefix, std::vector<ResultRow>& rows) {
-  std::error_code error;
-  for (fs::directory_iterator entry(directory / prefix, error), end; entry != end;
-       entry.increment(error)) {
-    if (IsIgnored(entry->path())) continue;
-    const fs::path name = prefix / entry->path().filename();
-    std::error_code ignored_error;
-    if (!entry->is_directory(ignored_error)) {
-      rows.push_back({.file_name = name, .error = "not read yet"});
-    } else if (!IsAncestor(entry->path(), directory, prefix)) {
-      AppendRows(directory, name, rows);
-    }
-  }
-  if (error) rows.push_back({.file_name = prefix});
-}
-
-Result<std::string> ReadDocumentBytes(const fs::path& path) {
-  std::error_code error;
-  const uintmax_t byte_count = fs::file_size(path, error);
-  if (error) return MakeError(ErrorCode::kIoFailure, "cannot read it: {}", error.message());
-  if (byte_count <= kMaxDocumentBytes) return ReadFile(path);
-  return MakeError(ErrorCode::kLimitExceeded, "it exceeds the limit of {} MiB",
-                   kMaxDocumentBytes >> 20);
 }
 
 class DirectoryRun {
@@ -231,7 +196,10 @@ Result<std::vector<ResultRow>> ExtractDirectory(const FieldSchema& schema,
   }
   SEQSPLIT_RETURN_IF_ERROR(CheckOutputIsOwn(output_path));
   std::vector<ResultRow> rows;
-  if (fs::is_directory(options.directory, ignored_error)) AppendRows(options.directory, "", rows);
+  if (fs::is_directory(options.directory, ignored_error)) {
+    for (const fs::path& path : ListDocumentFiles(options.directory, IsEarlierOutput))
+      rows.push_back({.file_name = path, .error = "not read yet"});
+  }
   if (rows.empty())
     return MakeError(ErrorCode::kNotFound, "{} is not a directory with files",
                      options.directory.string());

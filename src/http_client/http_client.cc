@@ -56,7 +56,7 @@ void ConfigureTransfer(Transfer& transfer) {
   if (!request.api_key.empty()) transfer.AddHeader("Authorization: Bearer " + request.api_key);
   for (const std::string& line : request.headers) transfer.AddHeader(line);
   if (request.method != "GET") {
-    transfer.AddHeader("Content-Type: application/json");
+    transfer.AddHeader("Content-Type: " + request.content_type);
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
   }

@@ -18,6 +18,7 @@ struct HttpClientRequest {
   std::string api_key;               // Sent as a bearer key unless it is empty.
   std::vector<std::string> headers;  // Each is "Name: value".
   std::string body;
+  std::string content_type = "application/json";
   std::filesystem::path
       ca_file;  // Default: $SSL_CERT_FILE, or the system's certificate authorities.
 

@@ -1,0 +1,152 @@
+#include "cli/matter_client.h"
+
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "cluster/library_keys.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr auto kRetryTimeout = 2min;
+constexpr auto kRetryDelay = 250ms;
+constexpr auto kFailedNodeDelay = 10s;
+constexpr auto kProbeInterval = 5s;
+
+ErrorCode ConvertStatus(int status) {
+  if (status == 401) return ErrorCode::kUnauthenticated;
+  if (status == 403) return ErrorCode::kPermissionDenied;
+  if (status == 404) return ErrorCode::kNotFound;
+  return status == 429 || status > 500 ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument;
+}
+
+template <typename Value>
+Result<Value> RepeatWhileUnavailable(const std::function<Result<Value>()>& run_attempt) {
+  Result<Value> result = run_attempt();
+  const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+  while (!result && result.error().code == ErrorCode::kUnavailable &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kRetryDelay);
+    result = run_attempt();
+  }
+  return result;
+}
+
+}  // namespace
+
+size_t MatterClient::SelectNode() {
+  size_t index = 0;
+  for (size_t attempt = 0; attempt <= retry_times_.size(); ++attempt) {
+    index = request_count_++ % retry_times_.size();
+    if (Clock::now() >= retry_times_[index].load()) break;
+  }
+  return index;
+}
+
+Result<json> MatterClient::SendOnce(const std::string& path, HttpClientRequest& request) {
+  const size_t node_index = SelectNode();
+  const std::string& url = endpoints_.urls[node_index];
+  request.url = url + path;
+  request.api_key = endpoints_.api_key;
+  request.ca_file = endpoints_.ca_file;
+  // OCR can take minutes without a byte, so only a node that answers no probe has failed.
+  request.should_continue = [&, probe_time = Clock::now() +
+                                             kProbeInterval](std::chrono::milliseconds) mutable {
+    if (Clock::now() < probe_time) return true;
+    probe_time = Clock::now() + kProbeInterval;
+    const auto awaits_probe = [](std::chrono::milliseconds silence) {
+      return silence < kProbeInterval;
+    };
+    return SendHttpRequest({.url = url + "/health",
+                            .ca_file = endpoints_.ca_file,
+                            .should_continue = awaits_probe})
+        .has_value();
+  };
+  const Result<HttpClientReply> reply = SendHttpRequest(request);
+  if (!reply || reply->status > 500) retry_times_[node_index] = Clock::now() + kFailedNodeDelay;
+  if (!reply) return std::unexpected(reply.error());
+  json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
+  if (reply->status == 200 && body.is_object()) {
+    if (body.value("is_complete", true)) return body;
+    return MakeError(ErrorCode::kUnavailable, "files can be on unreachable storage nodes");
+  }
+  const json::json_pointer message("/error/message");
+  return MakeError(
+      ConvertStatus(reply->status), "{} answered with status {}: {}", url, reply->status,
+      body.contains(message) && body[message].is_string() ? body[message].get<std::string>()
+                                                          : "the reply is not from seqsplit");
+}
+
+Result<json> MatterClient::SendWithRetries(const std::string& path, HttpClientRequest request) {
+  return RepeatWhileUnavailable<json>([&] { return SendOnce(path, request); });
+}
+
+Result<std::vector<json>> MatterClient::ListItems(const std::string& path) {
+  std::vector<json> items;
+  while (true) {
+    const std::string cursor = items.empty() ? "" : items.back().value("id", "");
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        json page,
+        SendWithRetries(fmt::format("{}?order=asc&limit=2000&after={}", path, cursor), {}));
+    for (json& item : page["data"]) items.push_back(std::move(item));
+    if (!page.value("has_more", false)) return items;
+  }
+}
+
+Result<bool> MatterClient::OpenMatter(const std::string& name) {
+  // A creation whose reply is lost can have taken effect, so each attempt lists the matters first.
+  return RepeatWhileUnavailable<bool>([&]() -> Result<bool> {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::vector<json> matters, ListItems("/v1/vector_stores"));
+    std::erase_if(matters, [&](const json& matter) {
+      return matter.value("id", "") != name && matter.value("name", "") != name;
+    });
+    const bool creates_matter = matters.empty();
+    if (creates_matter) {
+      if (IsMatterPrincipal(name))
+        return MakeError(ErrorCode::kNotFound, "you have no matter with the ID {}", name);
+      HttpClientRequest request{.method = "POST", .body = json{{"name", name}}.dump()};
+      SEQSPLIT_ASSIGN_OR_RETURN(matters.emplace_back(), SendOnce("/v1/vector_stores", request));
+    }
+    std::string ids;
+    for (const json& matter : matters) ids += (ids.empty() ? "" : ", ") + matter.value("id", "");
+    if (matters.size() > 1)
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "several matters have this name; pass one ID as --matter: {}", ids);
+    if (matters.front().value("role", "") != "edit")
+      return MakeError(ErrorCode::kPermissionDenied, "you can only read the matter {}", name);
+    files_path_ = fmt::format("/v1/vector_stores/{}/files", ids);
+    return creates_matter;
+  });
+}
+
+Result<std::vector<json>> MatterClient::ListFiles() { return ListItems(files_path_); }
+
+Result<json> MatterClient::UploadFile(const std::string& name, const std::string& bytes,
+                                      const json& attributes, const std::string& text_encoding) {
+  const std::string boundary = EncodeHex(GenerateRandomBytes(16));
+  HttpClientRequest request{.method = "POST",
+                            .content_type = "multipart/form-data; boundary=" + boundary};
+  const auto add_field = [&](const char* field_name, const std::string& content) {
+    fmt::format_to(std::back_inserter(request.body),
+                   "--{}\r\nContent-Disposition: form-data; name=\"{}\"\r\n\r\n{}\r\n", boundary,
+                   field_name, content);
+  };
+  add_field("filename", name);  // In a field of its own, it needs no escaping.
+  add_field("attributes", attributes.dump());
+  add_field("file", bytes);
+  request.body += fmt::format("--{}--\r\n", boundary);
+  return SendWithRetries(files_path_ + "?encoding=" + EscapePathSegment(text_encoding),
+                         std::move(request));
+}
+
+Status MatterClient::DeleteFile(const std::string& file_id) {
+  const Result<json> reply = SendWithRetries(files_path_ + "/" + file_id, {.method = "DELETE"});
+  if (reply || reply.error().code == ErrorCode::kNotFound) return {};
+  return std::unexpected(reply.error());
+}
+
+}  // namespace seqsplit

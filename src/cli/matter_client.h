@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+
+#include "cli/cluster_client.h"
+#include "http_client/http_client.h"
+
+namespace seqsplit {
+
+// Calls the routes of one matter. A request that fails for its node is repeated on the others, and
+// fails with kUnavailable after two minutes. Thread-safe.
+class MatterClient {
+ public:
+  explicit MatterClient(ClusterEndpoints endpoints)
+      : endpoints_(std::move(endpoints)), retry_times_(endpoints_.urls.size()) {}
+
+  // Selects the caller's matter with this name or ID, which they must edit. Returns true if there
+  // was none, and it has created one. Not thread-safe.
+  Result<bool> OpenMatter(const std::string& name);
+
+  // Returns all documents, oldest first. Fails with kUnavailable if some can be missing.
+  Result<std::vector<nlohmann::json>> ListFiles();
+
+  // `attributes` needs a "path", which makes a repetition harmless. `text_encoding` can be empty.
+  Result<nlohmann::json> UploadFile(const std::string& name, const std::string& bytes,
+                                    const nlohmann::json& attributes,
+                                    const std::string& text_encoding);
+
+  // Also succeeds if the file is already deleted.
+  Status DeleteFile(const std::string& file_id);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  size_t SelectNode();
+  Result<nlohmann::json> SendOnce(const std::string& path, HttpClientRequest& request);
+  Result<nlohmann::json> SendWithRetries(const std::string& path, HttpClientRequest request);
+  Result<std::vector<nlohmann::json>> ListItems(const std::string& path);
+
+  const ClusterEndpoints endpoints_;
+  std::string files_path_;
+  std::atomic<size_t> request_count_ = 0;
+  std::vector<std::atomic<Clock::time_point>> retry_times_;  // By the index of a failed node.
+};
+
+}  // namespace seqsplit

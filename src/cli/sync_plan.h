@@ -1,0 +1,36 @@
+#pragma once
+
+// Which files of a matter `seqsplit sync` deletes after its uploads.
+
+#include <map>
+#include <string>
+#include <vector>
+
+namespace seqsplit {
+
+struct SyncedFile {
+  std::string id;
+  std::string path;  // Relative to its directory.
+  std::string sha256;
+  std::string mount_point;         // Of the file system that held it at its upload.
+  std::string error_code;          // Of its conversion, or empty.
+  bool is_from_directory = false;  // No other file is deleted.
+  bool is_new = false;             // This pass uploaded it.
+};
+
+// The SHA-256 of each local file by its relative path. It is empty for a file that was not read,
+// and for a directory that could not be listed.
+using LocalHashes = std::map<std::string, std::string>;
+
+struct DeletionPlan {
+  std::vector<std::string> file_ids;
+  size_t kept_count = 0;  // Absent files whose directory can be unmounted.
+};
+
+// An absent file is deleted if it has moved, or if its directory still has a synced file from the
+// same mount point: a file that was saved into an unmounted directory has another. With `prunes`,
+// any readable file in the whole directory suffices. `files` are oldest first.
+DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<SyncedFile>& files,
+                           bool prunes);
+
+}  // namespace seqsplit

@@ -1,0 +1,132 @@
+"""`seqsplit sync` makes a matter equal to a directory, and deletes nothing for an absent one."""
+
+import os
+import tempfile
+
+import pytest
+from library_support import LibraryUser
+from local_cluster import BINARY_PATH, wait_until
+
+
+class SyncedDirectory:
+    def __init__(self, cluster, path):
+        self.cluster, self.path, self.user = cluster, path, LibraryUser(cluster, "Ana")
+        self.arguments = ["sync", path, "--matter", "Acme", "--api-key", self.user.api_key]
+
+    def write_files(self, *names):
+        for name in names:
+            (self.path / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.path / name).write_text(f"Contract {name!a}")
+
+    def run_sync(self, *flags, check=True):
+        return self.cluster.run_command(*self.arguments, *flags, check=check)
+
+    def start_sync(self, *flags):
+        flags += ("--cluster", self.cluster.cluster_file)
+        return self.cluster.start_process([BINARY_PATH, *self.arguments, *flags])
+
+    def list_files(self):
+        return [
+            file
+            for matter_id in self.user.list_matter_ids()
+            for file in self.user.request_json(
+                "GET", f"/v1/vector_stores/{matter_id}/files?limit=1000"
+            )["data"]
+        ]
+
+    def list_paths(self):
+        return sorted(file["attributes"].get("path", "") for file in self.list_files())
+
+
+@pytest.fixture
+def directory(cluster, tmp_path):
+    return SyncedDirectory(cluster, tmp_path / "contracts")
+
+
+def test_changes_moves_and_deletions_reach_the_matter(directory):
+    odd_name = 'ü "q"\\\n.txt'
+    directory.write_files(
+        "a.txt", "b.txt", "old/c.txt", odd_name, os.fsdecode(b"\xe4.txt"), ".git/x", "~$a.docx"
+    )
+    assert (
+        directory.run_sync().stdout
+        == "Created the matter Acme\n5 files: 5 uploaded, 0 deleted, 0 failed\n"
+    )
+    assert directory.run_sync().stdout == "5 files: 0 uploaded, 0 deleted, 0 failed\n"
+    (matter_id,) = directory.user.list_matter_ids()
+    directory.user.upload_file(matter_id, b"From the page", attributes='{"path": "page.txt"}')
+    (directory.path / "a.txt").write_text("Amended")
+    (directory.path / "b.txt").unlink()
+    (directory.path / "old").rename(directory.path / "new")
+    assert directory.run_sync().stdout == "4 files: 2 uploaded, 3 deleted, 0 failed\n"
+    assert directory.list_paths() == ["%E4.txt", "a.txt", "new/c.txt", "page.txt", odd_name]
+    (amended,) = (file for file in directory.list_files() if file["attributes"]["path"] == "a.txt")
+    assert directory.user.download_file(amended["id"]) == b"Amended"
+
+
+def test_missing_or_empty_directory_deletes_nothing(directory, tmp_path):
+    paths = ["a.txt", "emptied/b.txt", "linked/c.txt", "missing/d.txt"]
+    directory.write_files(*paths)
+    directory.run_sync()
+    directory.path.rename(tmp_path / "moved")
+    assert "cannot list the directory" in directory.run_sync("--prune", check=False).stderr
+    directory.path.mkdir()
+    assert "kept 4 files" in directory.run_sync("--prune").stderr
+    directory.write_files("a.txt")
+    (directory.path / "emptied").mkdir()
+    (directory.path / "linked").symlink_to(tmp_path / "absent")
+    result = directory.run_sync(check=False)
+    assert result.returncode == 1 and "linked: cannot read it" in result.stderr
+    assert directory.list_paths() == paths
+    directory.run_sync("--prune", check=False)
+    assert directory.list_paths() == ["a.txt", "linked/c.txt"]
+
+
+def test_file_that_is_saved_into_an_unmounted_directory_deletes_nothing(directory, tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other_file_system:
+        if os.stat(other_file_system).st_dev == tmp_path.stat().st_dev:
+            pytest.skip("the temporary directory is on /dev/shm")
+        directory.path.symlink_to(other_file_system)
+        directory.write_files("a.txt", "b.txt")
+        directory.run_sync()
+    directory.path.unlink()
+    directory.write_files("stray.txt")
+    for _ in range(2):
+        directory.run_sync()
+    assert directory.list_paths() == ["a.txt", "b.txt", "stray.txt"]
+
+
+def test_version_without_text_does_not_replace_one_with_text(directory):
+    directory.write_files("a.txt", "large.pdf")
+    directory.run_sync()
+    (directory.path / "a.txt").write_bytes("Die Miete beträgt 5 €.".encode("cp1252"))
+    os.truncate(directory.path / "large.pdf", 33 << 20)
+    errors = directory.run_sync(check=False).stderr
+    assert "a.txt is stored without text" in errors and "large.pdf: it exceeds" in errors
+    assert directory.list_paths() == ["a.txt", "a.txt", "large.pdf"]
+    directory.run_sync("--encoding", "windows-1252", check=False)
+    assert [file["status"] for file in directory.list_files()] == ["completed", "completed"]
+
+
+def test_ambiguous_or_read_only_matter_is_refused(cluster, directory):
+    directory.write_files("a.txt")
+    owner = LibraryUser(cluster, "Ben")
+    owner.set_member(owner.create_matter("Acme"), directory.user, "read")
+    assert "can only read" in directory.run_sync(check=False).stderr
+    assert directory.user.create_matter("Acme") in directory.run_sync(check=False).stderr
+
+
+def test_watch_resumes_an_interrupted_run_and_outlasts_a_node(start_cluster, tmp_path):
+    cluster = start_cluster()
+    directory = SyncedDirectory(cluster, tmp_path / "contracts")
+    paths = [f"{index:02}.txt" for index in range(40)]
+    directory.write_files(*paths)
+    interrupted = directory.start_sync()
+    wait_until(directory.list_paths)
+    interrupted.kill()
+    directory.start_sync("--watch")
+    cluster.nodes[2].stop()
+    wait_until(lambda: set(directory.list_paths()) == set(paths), 60)
+    (directory.path / paths[0]).unlink()
+    directory.write_files("new.txt")
+    wait_until(lambda: directory.list_paths() == [*paths[1:], "new.txt"], 60)

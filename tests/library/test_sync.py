@@ -124,9 +124,10 @@ def test_watch_resumes_an_interrupted_run_and_outlasts_a_node(start_cluster, tmp
     interrupted = directory.start_sync()
     wait_until(directory.list_paths)
     interrupted.kill()
-    directory.start_sync("--watch")
+    watcher = directory.start_sync("--watch")
     cluster.nodes[2].stop()
     wait_until(lambda: set(directory.list_paths()) == set(paths), 60)
     (directory.path / paths[0]).unlink()
     directory.write_files("new.txt")
     wait_until(lambda: directory.list_paths() == [*paths[1:], "new.txt"], 60)
+    watcher.terminate()  # It ignores SIGINT if the tests run as a background job.

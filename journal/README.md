@@ -143,6 +143,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Upgrading without a stop](rolling-upgrades.md)
 - [Settings that belong to the cluster](cluster-settings.md)
 - [People own records](people-and-keys.md)
+- [Sign-in with directory accounts](directory-sign-in.md)
 
 ## API, page and documents
 

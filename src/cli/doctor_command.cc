@@ -270,6 +270,33 @@ void CheckDisabledKeys(const ClusterEndpoints& endpoints) {
                   disabled_count));
 }
 
+// Each node checks the passwords of its own clients, so each must reach the directory.
+void CheckSignIn(Report& report, const ClusterEndpoints& endpoints, const json& status) {
+  const Result<json> methods = RequestJson(endpoints, {.path = "/v1/sign_in"});
+  if (!methods) return;
+  if (!methods->value("has_directory", false)) {
+    const Result<json> keys = RequestJson(endpoints, {.path = "/v1/admin/keys"});
+    const auto has_account = [](const json& key) { return key.contains("directory_username"); };
+    if (keys && std::ranges::any_of(keys->at("data"), has_account)) {
+      Report::RecommendCheck(
+          false, "directory",
+          "none is set, so the people with an account have no access. Run "
+          "`seqsplit directory set`, or give them keys with `seqsplit keys rotate`");
+    }
+    return;
+  }
+  const JsonRequest request{.path = "/v1/admin/directory/status",
+                            .timeout = std::chrono::seconds(90)};
+  for (const json& node : status.at("nodes")) {
+    if (!node["is_reachable"]) continue;
+    const Result<json> reply =
+        RequestJson({{node["url"]}, endpoints.api_key, endpoints.ca_file}, request);
+    const json problem = reply ? reply->value("problem", json()) : json(reply.error().message);
+    report.RequireCheck(problem.is_null(), "directory from node " + node.value("id", ""),
+                        problem.is_string() ? problem.get<std::string>() : "");
+  }
+}
+
 void CheckLastBackup(const ClusterEndpoints& endpoints) {
   constexpr std::chrono::hours kMaxAge(48);  // A nightly backup has then been missed.
   const Result<json> reply = RequestJson(endpoints, {.path = "/v1/admin/backup"});
@@ -338,6 +365,7 @@ void CheckCluster(Report& report, const ClientOptions& options,
         "Start the machine that has it, or run `seqsplit create-ca` on a member");
   }
   CheckDisabledKeys(*endpoints);
+  CheckSignIn(report, *endpoints, *status);
   CheckLastBackup(*endpoints);
   const ReleaseSummary releases = SummarizeReleases(*status);
   Report::RecommendCheck(releases.problem.empty(), "release " + releases.text, releases.problem);

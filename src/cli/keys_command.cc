@@ -21,8 +21,10 @@ Status PrintList(const ClusterEndpoints& endpoints, const std::string& path) {
     const bool is_revoked = item.contains("key_id") && item["key_id"].is_null();
     const json group = item.value("group", json());
     const int deadline_ms = item.value("whole_document_deadline_ms", 0);
-    fmt::print("{:<22}{:<9}{:?}{}{}{}\n", item.value("id", ""),
+    const std::string username = item.value("directory_username", "");
+    fmt::print("{:<22}{:<9}{:?}{}{}{}{}\n", item.value("id", ""),
                is_revoked ? "revoked" : item.value("role", ""), item.value("name", ""),
+               username.empty() ? "" : fmt::format(" with the account {:?}", username),
                group.is_string() ? fmt::format(" in group {:?}", group.get<std::string>()) : "",
                deadline_ms > 0 ? fmt::format(" with {} ms for whole documents", deadline_ms) : "",
                item.value("is_disabled", false) ? " (disabled until `keys confirm`)" : "");
@@ -69,6 +71,12 @@ Status RotateKey(const ClusterEndpoints& endpoints, const std::string& id, json 
     if (std::ranges::count(person.value("key_ids", std::vector<std::string>()), id) == 0) continue;
     body["expected_rotation_count"] = person.value("rotation_count", 0);
     const std::string person_id = person.value("id", "");
+    if (person.contains("directory_username")) {
+      fmt::print(
+          stderr,
+          "The key replaces a directory account. `seqsplit people link {} {:?}` reverts that.\n",
+          person_id, person.value("directory_username", ""));
+    }
     if (person_id == caller.value("person_id", ""))
       return RotateOwnKey(endpoints, format_path(person_id), body);
   }
@@ -182,6 +190,18 @@ CommandAction DefineKeys(CLI::App& parser) {
   });
 }
 
+Status LinkPerson(const ClusterEndpoints& endpoints, const std::string& id,
+                  const std::string& username) {
+  const JsonRequest request{"POST",
+                            fmt::format("/v1/admin/people/{}/link", EscapePathSegment(id)),
+                            {{"username", username}},
+                            std::chrono::seconds(60)};
+  SEQSPLIT_ASSIGN_OR_RETURN(const json person, ApplyChange(endpoints, request));
+  fmt::print("{} is linked to the account of {:?}. Their earlier key no longer works.\n",
+             person.value("person_id", ""), person.value("name", ""));
+  return {};
+}
+
 CommandAction DefinePeople(CLI::App& parser) {
   parser.require_subcommand(1)->fallthrough();
   const CLI::App* list =
@@ -190,8 +210,15 @@ CommandAction DefinePeople(CLI::App& parser) {
       parser.add_subcommand("purge", "Delete a person's key and all their records for good");
   const auto* person =
       purge->add_option("id", "An ID from `keys list` or `people list`")->required();
+  CLI::App* link = parser.add_subcommand(
+      "link", "Replace a person's key by a directory account, which gets their records");
+  const auto* linked_id =
+      link->add_option("id", "An ID from `keys list` or `people list`")->required();
+  const auto* username = link->add_option("username", "The account's sign-in name")->required();
   return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
     if (list->parsed()) return PrintList(endpoints, "/v1/admin/people");
+    if (link->parsed())
+      return LinkPerson(endpoints, linked_id->as<std::string>(), username->as<std::string>());
     const auto id = person->as<std::string>();
     SEQSPLIT_RETURN_IF_ERROR(
         ApplyChange(endpoints, {"DELETE", "/v1/admin/people/" + EscapePathSegment(id)}));
@@ -203,8 +230,8 @@ CommandAction DefinePeople(CLI::App& parser) {
 const CommandRegistration kKeysCommand({"keys",
                                         "List, create, update, rotate, revoke and confirm API keys",
                                         DefineKeys});
-const CommandRegistration kPeopleCommand({"people", "List people, and purge a person's records",
-                                          DefinePeople});
+const CommandRegistration kPeopleCommand(
+    {"people", "List people, link one to a directory account, or purge one", DefinePeople});
 
 }  // namespace
 }  // namespace seqsplit

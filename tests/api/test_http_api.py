@@ -298,6 +298,8 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
     for path, operations in document["paths"].items():
         if path.startswith(("/v1/files", "/v1/vector_stores")):
             continue  # LibraryUser checks each of their replies against the same file.
+        if path.startswith(("/v1/sign_in", "/v1/me/", "/v1/admin/directory")) or "/link" in path:
+            continue  # They need a directory; see test_openapi_file_describes_the_sign_in_replies.
         for method, operation in operations.items():
             record_id = node.request_json(CHAT_PATH, build_chat_body(token_count=1))["id"]
             body = bodies.get(operation["operationId"])

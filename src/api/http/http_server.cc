@@ -7,6 +7,8 @@
 #include "api/http/connection_table.h"
 #include "api/http/http_connection.h"
 #include "api/people/authentication.h"
+#include "api/people/directory_service.h"
+#include "api/people/directory_sync.h"
 #include "api/routes/router.h"
 // Keep the order: see api/http/awaitable.h.
 #include <boost/asio/as_tuple.hpp>
@@ -48,13 +50,15 @@ class AsioHttpServer final : public HttpServer {
  public:
   AsioHttpServer(const HttpServerSettings& settings, ClusterService& cluster,
                  const Tokenizer& tokenizer, std::unique_ptr<asio::ssl::context> tls_context)
-      : services_{settings, cluster, tokenizer, ApiMetrics(*settings.metrics_registry)},
+      : services_{settings, cluster, tokenizer, ApiMetrics(*settings.metrics_registry),
+                  std::make_shared<DirectoryService>(cluster)},
         router_(services_),
         tls_context_(std::move(tls_context)) {}
 
   ~AsioHttpServer() override {
     io_context_.stop();
     threads_.clear();
+    services_.directory->StopThreads();
     services_.workers.StopThreads();
     services_.library_workers.StopThreads();
     services_.encoder_workers.StopThreads();
@@ -81,6 +85,7 @@ class AsioHttpServer final : public HttpServer {
                    [this](const std::exception_ptr& exception) {
                      services_.is_initial_key_registered = exception == nullptr;
                    });
+    asio::co_spawn(asio::make_strand(io_context_), RunDirectorySync(services_), asio::detached);
     for (int index = 0; index < settings.thread_count; ++index) {
       threads_.emplace_back([this] {
         pthread_setname_np(pthread_self(), "http");

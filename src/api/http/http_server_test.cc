@@ -26,7 +26,7 @@ TEST(HttpServerTest, EveryApiRouteNeedsAKeyAndEveryAdminRouteAnAdminKey) {
   const std::string user_key = CreateKey(node, false)["api_key"];
   for (const Route& route : BuildRoutes({})) {
     std::string path = route.path_pattern;
-    if (!path.starts_with("/v1/") && path != "/metrics") continue;
+    if ((!path.starts_with("/v1/") && path != "/metrics") || path == "/v1/sign_in") continue;
     if (path.contains("{id}")) path.replace(path.find("{id}"), 4, "x");
     EXPECT_EQ(GetErrorCode(node.Send(route.method, path, "{}", "")), "401 invalid_api_key") << path;
     EXPECT_EQ(node.Send(route.method, path, "{}", "sk-wrong").status, 401) << path;

@@ -61,6 +61,11 @@ nlohmann::json FormatPrincipalJson(const Principal& principal) {
       {"is_disabled", principal.is_disabled}};
   if (principal.whole_document_deadline_ms > 0)
     json["whole_document_deadline_ms"] = principal.whole_document_deadline_ms;
+  if (principal.HasDirectoryAccount()) {
+    json["directory_account_id"] = principal.directory.account_id;
+    json["directory_username"] = principal.directory.username;
+    json["directory_fingerprint"] = principal.directory.fingerprint;
+  }
   return json;
 }
 
@@ -109,7 +114,10 @@ std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::
       .record_handover = {fields.Get("handover_count", 0),
                           fields.Get<int64_t>("last_handover_unix_ms", 0),
                           fields.Get<std::string>("last_handover_admin_id", "")},
-      .whole_document_deadline_ms = fields.Get("whole_document_deadline_ms", 0)};
+      .whole_document_deadline_ms = fields.Get("whole_document_deadline_ms", 0),
+      .directory = {fields.Get<std::string>("directory_account_id", ""),
+                    fields.Get<std::string>("directory_username", ""),
+                    fields.Get<std::string>("directory_fingerprint", "")}};
   return fields.GetStatus() ? std::optional(principal) : std::nullopt;
 }
 

@@ -28,6 +28,20 @@ struct RecordHandoverNotice {
   std::string admin_person_id;  // Of the latest.
 };
 
+// Set in an account key; see directory_people.h.
+struct DirectoryLink {
+  std::string account_id;
+  std::string username;
+  std::string fingerprint;  // Of the DirectoryConfiguration at the latest sign-in.
+};
+
+// The session or program key that a request used in place of an account key; see credentials.h.
+struct UsedCredential {
+  std::string registry_key;
+  std::string secret_hash;
+  int64_t expiry_unix_ms = 0;  // 0 unless it is a session.
+};
+
 // A person, with one of their keys.
 struct Principal {
   std::string id;      // Owns records. It is the key_id of the person's first key.
@@ -43,10 +57,13 @@ struct Principal {
   // For a request without a deadline of its own that must read a document whole. 0 is the
   // cluster's.
   int whole_document_deadline_ms = 0;
+  DirectoryLink directory;
+  UsedCredential credential;
   // These two apply to one request, and are set only after a check of the membership.
   std::string matter_id;          // Of the header Seqsplit-Matter. It owns the request's records.
   std::string context_matter_id;  // That one, or else the matter of all the request's files.
 
+  bool HasDirectoryAccount() const { return !directory.account_id.empty(); }
   // Returns the principal of the request's records.
   const std::string& GetRecordOwner() const { return matter_id.empty() ? id : matter_id; }
   // Returns the first_readable_rotation of those records. Every member opens all of a matter's.

@@ -5,21 +5,22 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "api/people/credentials.h"
 #include "api/people/people.h"
+#include "base/unix_time.h"
+#include "cluster/directory_key.h"
 #include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr std::string_view kBearerPrefix = "Bearer ";
+constexpr const char* kEndedCredentialMessage =
+    "The session or key has expired or was revoked. Sign in again.";
 constexpr const char* kUnknownKeyMessage = "The API key is unknown or was revoked.";
 constexpr auto kRegistrationRetryInterval = std::chrono::milliseconds(50);
 constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
 constexpr auto kLateCheckDelay = std::chrono::milliseconds(100);
-
-std::string HashBearerKey(const std::string& authorization) {
-  return HashApiKey(boost::trim_copy(authorization.substr(kBearerPrefix.size())));
-}
 
 ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
   if (!registry.entries.empty()) {
@@ -69,6 +70,59 @@ Awaitable<void> ConfirmInitialKey(ClusterService& cluster, const Principal& key)
   std::ignore = co_await CallCluster<ChangeApplied>(cluster, call);
 }
 
+Awaitable<ApiResult<Principal>> ReadCurrentKey(ClusterService& cluster,
+                                               std::string_view api_key_hash,
+                                               bool requires_confirmation) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               co_await ReadKeyEntry(cluster, api_key_hash, requires_confirmation));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Principal principal, FindPrincipal(registry));
+  if (principal.rotation_count > 0) {
+    const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(principal)};
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
+                                 co_await CallCluster<RegistryRead>(cluster, call));
+    if (IsKeySuperseded(principal, current_key.entries)) co_return FindPrincipal({});
+  }
+  co_return principal;
+}
+
+Result<Credential> FindCredential(const RegistryRead& slots, const std::string& secret_hash) {
+  for (const auto& [registry_key, value] : slots.entries) {
+    const std::optional<Credential> credential = ParseCredential(registry_key, value);
+    if (credential && credential->secret_hash == secret_hash &&
+        !credential->IsExpired(GetUnixTimeMs()))
+      return *credential;
+  }
+  return MakeError(ErrorCode::kUnauthenticated, kEndedCredentialMessage);
+}
+
+// Only the first read needs the confirmation, because later calls see the same changes.
+Awaitable<ApiResult<Principal>> AuthenticateCredential(ClusterService& cluster,
+                                                       const CredentialToken& token,
+                                                       bool requires_confirmation) {
+  const ClientCall slot_call = ReadRegistryCall{.key_prefix = GetCredentialPrefix(token.person_id),
+                                                .requires_confirmation = requires_confirmation};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead slots,
+                               co_await CallCluster<RegistryRead>(cluster, slot_call));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Credential credential,
+                               FindCredential(slots, HashApiKey(token.secret)));
+  const std::string key_hash = credential.account_registry_key.substr(kApiKeyRegistryPrefix.size());
+  ApiResult<Principal> key =
+      co_await ReadCurrentKey(cluster, key_hash, /*requires_confirmation=*/false);
+  if (!key && key.error().status == 401) key.error().message = kEndedCredentialMessage;
+  if (key) key = CheckKeyIsEnabled(*key);
+  if (!key) co_return key;
+  // Without a directory, nothing would end the credentials of a disabled account.
+  const ClientCall directory_call = ReadRegistryCall{kDirectoryConfigurationKey};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead directory,
+                               co_await CallCluster<RegistryRead>(cluster, directory_call));
+  if (directory.entries.empty() || directory.entries.front().second.empty()) {
+    co_return MakeError(ErrorCode::kUnauthenticated,
+                        "This session or key is of a directory account, and works again once an "
+                        "administrator has run `seqsplit directory set`.");
+  }
+  co_return ApplyCredential(*std::move(key), credential);
+}
+
 }  // namespace
 
 Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
@@ -79,16 +133,12 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
     co_return MakeError(ErrorCode::kUnauthenticated,
                         "The request has no API key. Send the header 'Authorization: Bearer KEY'.");
   }
-  const std::string hash = HashBearerKey(authorization);
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
-                               co_await ReadKeyEntry(cluster, hash, requires_confirmation));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(Principal principal, FindPrincipal(registry));
-  if (principal.rotation_count > 0) {
-    const ClientCall call = ReadRegistryCall{GetCurrentKeyRegistryKey(principal)};
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead current_key,
-                                 co_await CallCluster<RegistryRead>(cluster, call));
-    if (IsKeySuperseded(principal, current_key.entries)) co_return FindPrincipal({});
-  }
+  const std::string bearer_key = boost::trim_copy(authorization.substr(kBearerPrefix.size()));
+  const std::optional<CredentialToken> token = ParseCredentialToken(bearer_key);
+  if (token) co_return co_await AuthenticateCredential(cluster, *token, requires_confirmation);
+  const std::string hash = HashApiKey(bearer_key);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Principal principal,
+                               co_await ReadCurrentKey(cluster, hash, requires_confirmation));
   if (principal.is_disabled && principal.role == Role::kAdmin && hash == initial_api_key_hash) {
     co_await ConfirmInitialKey(cluster, principal);
     principal.is_disabled = false;
@@ -97,8 +147,15 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
 }
 
 RevocationMonitor::RevocationMonitor(ClusterService& cluster, const Principal& principal)
-    : cluster_(cluster), next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {
+    : cluster_(cluster),
+      expiry_unix_ms_(principal.credential.expiry_unix_ms),
+      next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {
   entries_.push_back({principal.registry_key, {ErrorCode::kUnauthenticated, kUnknownKeyMessage}});
+  if (const UsedCredential& credential = principal.credential; !credential.registry_key.empty()) {
+    entries_.push_back({credential.registry_key,
+                        {ErrorCode::kUnauthenticated, kEndedCredentialMessage},
+                        credential.secret_hash});
+  }
   if (principal.context_matter_id.empty()) return;
   entries_.push_back({FormatMemberKey(principal.id, principal.context_matter_id),
                       {ErrorCode::kNotFound, "You are no longer a member of the matter."}});
@@ -108,12 +165,15 @@ ApiStatus RevocationMonitor::MonitoredEntry::FinishRead(const std::optional<Clie
   if (!event) return {};
   pending_read.reset();
   const auto* registry = std::get_if<RegistryRead>(&*event);
-  if (registry != nullptr && (registry->entries.empty() || registry->entries[0].second.empty()))
+  if (registry != nullptr && (registry->entries.empty() || registry->entries[0].second.empty() ||
+                              !registry->entries[0].second.contains(required_text)))
     return std::unexpected(error);
   return {};
 }
 
 Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
+  if (expiry_unix_ms_ != 0 && GetUnixTimeMs() >= expiry_unix_ms_)
+    co_return MakeError(ErrorCode::kUnauthenticated, kEndedCredentialMessage);
   const auto now = PendingCall::Clock::now();
   for (MonitoredEntry& entry : entries_) {
     if (!entry.pending_read) continue;

@@ -42,12 +42,14 @@ class RevocationMonitor {
   struct MonitoredEntry {
     std::string registry_key;
     Error error;
+    std::string required_text;  // A part of the value.
     std::unique_ptr<PendingCall> pending_read;
 
     ApiStatus FinishRead(const std::optional<ClientEvent>& event);
   };
 
   ClusterService& cluster_;
+  int64_t expiry_unix_ms_;  // As in UsedCredential.
   std::vector<MonitoredEntry> entries_;
   PendingCall::Clock::time_point next_check_time_;
 };

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "cluster/library_keys.h"
 
@@ -73,10 +74,24 @@ void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Ent
   entries.Add(catalog.BuildEntry(kRegistry, GetCurrentKeyRegistryKey(key), ""));
 }
 
+// The source can lack the revocation of a session or program key. So one is merged only if an admin
+// has yet to confirm its account key. Otherwise it only ends an older one in its slot.
+void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entries) {
+  for (wire::CatalogEntry& entry : entries) {
+    if (entry.kind() != kRegistry || !entry.key().starts_with(kCredentialRegistryPrefix)) continue;
+    const std::optional<Credential> credential = ParseCredential(entry.key(), entry.value());
+    if (!credential) continue;
+    const wire::CatalogEntry* held = catalog.Find(kRegistry, credential->account_registry_key);
+    const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
+    if (key && !key->is_disabled) entry.clear_value();
+  }
+}
+
 }  // namespace
 
 Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
   Catalog::Entries selected = SelectMergedEntries(catalog, batch);
+  EmptyUnconfirmedCredentials(catalog, selected);
   if (std::ranges::none_of(selected, IsApiKeyEntry)) return selected;
   SEQSPLIT_RETURN_IF_ERROR(CheckCommonKey(catalog, selected));
   const std::vector<Principal> held_keys = ListKeys(catalog);

@@ -40,15 +40,6 @@ Status CheckKeyCount(const RegistryReader& read_registry) {
                    kMaxKeyCount);
 }
 
-Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person& revoked_person) {
-  const auto is_admin = [](const Person& person) {
-    return person.HasValidKey() && !person.HasDisabledKey() &&
-           person.keys.back().role == Role::kAdmin;
-  };
-  if (!is_admin(revoked_person) || std::ranges::count_if(people, is_admin) > 1) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "{}", kLastAdminKeyMessage);
-}
-
 RegistryChange RevokeKey(Principal key) {
   key.is_disabled = false;
   return {.writes = {{.key = key.registry_key},
@@ -67,6 +58,15 @@ std::string GetCurrentKeyRegistryKey(const Principal& key) {
 
 bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries) {
   return !current_key_entries.empty() && current_key_entries.front().second != key.key_id;
+}
+
+RegistryReader MakeRegistryReader(const RegistryEntries& entries) {
+  return [&entries](const std::string& key_prefix) {
+    const auto range = std::ranges::equal_range(entries, key_prefix, {}, [&](const auto& entry) {
+      return entry.first.substr(0, key_prefix.size());
+    });
+    return RegistryEntries(range.begin(), range.end());
+  };
 }
 
 std::vector<Person> ListPeople(const RegistryReader& read_registry) {
@@ -146,6 +146,7 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
   if (!person.HasValidKey()) SEQSPLIT_RETURN_IF_ERROR(CheckKeyCount(read_registry));
   RegistryChange change = person.HasValidKey() ? RevokeKey(new_key) : RegistryChange();
   ++new_key.rotation_count;
+  new_key.directory = {};
   if (rotation.hands_over_records) {
     new_key.first_readable_rotation = 0;
     new_key.record_handover = {.count = new_key.record_handover.count + 1,
@@ -189,17 +190,29 @@ RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view
   return {.writes = {{GetNextKeyRegistryKey(person_id), std::string(api_key_hash)}}};
 }
 
+Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person& revoked_person) {
+  const auto is_admin = [](const Person& person) {
+    return person.HasValidKey() && !person.HasDisabledKey() &&
+           person.keys.back().role == Role::kAdmin && !person.keys.back().HasDirectoryAccount();
+  };
+  if (!is_admin(revoked_person) || std::ranges::count_if(people, is_admin) > 1) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{}", kLastAdminKeyMessage);
+}
+
+RegistryChange BuildUncheckedRevocation(Principal key) {
+  ++key.rotation_count;  // An earlier rotation that is still in flight then fails.
+  RegistryChange change = RevokeKey(key);
+  change.writes.push_back({GetCurrentKeyRegistryKey(key), ""});
+  return change;
+}
+
 Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
                                           std::string_view key_id) {
   const std::vector<Person> people = ListPeople(read_registry);
   SEQSPLIT_ASSIGN_OR_RETURN(const Person person, FindPerson(people, key_id));
   if (!person.HasValidKey() || person.keys.back().key_id != key_id) return MakeUnknownKeyError();
   SEQSPLIT_RETURN_IF_ERROR(CheckAnotherAdminRemains(people, person));
-  Principal key = person.keys.back();
-  ++key.rotation_count;  // An earlier rotation that is still in flight then fails.
-  RegistryChange change = RevokeKey(key);
-  change.writes.push_back({GetCurrentKeyRegistryKey(key), ""});
-  return change;
+  return BuildUncheckedRevocation(person.keys.back());
 }
 
 Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,

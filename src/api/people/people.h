@@ -34,6 +34,9 @@ std::string GetCurrentKeyRegistryKey(const Principal& key);
 // `current_key_entries` are the registry's under GetCurrentKeyRegistryKey(key).
 bool IsKeySuperseded(const Principal& key, const RegistryEntries& current_key_entries);
 
+// `entries` must outlive the result.
+RegistryReader MakeRegistryReader(const RegistryEntries& entries);
+
 // Returns everybody who has not been purged, by name.
 std::vector<Person> ListPeople(const RegistryReader& read_registry);
 // Fails with kNotFound if none of `people` has had `key_id`.
@@ -57,7 +60,8 @@ struct KeyRotation {
 
 // Here and below, `key_id` that no person has had fails with kNotFound. Fails with kConflict if the
 // person's rotation_count is not the expected one, if their key is revoked and none is expected,
-// or if the new key exists or is a supplied one other than the person's next key.
+// or if the new key exists or is a supplied one other than the person's next key. The new key is
+// not linked to a directory account.
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                         const KeyRotation& rotation);
 
@@ -72,7 +76,14 @@ Result<RegistryChange> BuildDeadlineChange(const RegistryReader& read_registry,
 // Makes the key with `api_key_hash` the only one that the person can supply in a rotation.
 RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash);
 
-// Both fail with kLastAdminKeyMessage if no admin key would remain.
+// Fails with kLastAdminKeyMessage if no admin key would remain. An admin with a directory account
+// does not count, because they cannot sign in to repair the directory's configuration.
+Status CheckAnotherAdminRemains(const std::vector<Person>& people, const Person& revoked_person);
+
+// `key` is a person's valid key.
+RegistryChange BuildUncheckedRevocation(Principal key);
+
+// Both call CheckAnotherAdminRemains.
 Result<RegistryChange> BuildKeyRevocation(const RegistryReader& read_registry,
                                           std::string_view key_id);
 // Revokes the person's key, and deletes their name and records.

@@ -14,11 +14,19 @@ struct AdminChange {
 
 using ChangeParser = std::function<ApiResult<AdminChange>(const RequestContext&)>;
 
-// Returns a route that needs an admin key, and applies the request as an ordered change.
-Route BuildChangeRoute(const std::string& method, const std::string& path_pattern,
-                       const ChangeParser& parse_change);
+// Applies `change` as an ordered change, if the caller still has `access` then.
+RouteResult ApplyOrderedChange(RequestContext& context, const AdminChange& change, Access access);
 
-// Defined in worker_routes.cc.
+// Returns a route that passes the parsed request to ApplyOrderedChange.
+Route BuildChangeRoute(const std::string& method, const std::string& path_pattern,
+                       const ChangeParser& parse_change, Access access = Access::kAdmin);
+
+// Describes the API key in the last write.
+nlohmann::json FormatChangedKey(const ChangeApplied& applied);
+
+// Each is defined in the file with its name.
 std::vector<Route> BuildWorkerRoutes();
+std::vector<Route> BuildDirectoryRoutes();
+std::vector<Route> BuildSignInRoutes();
 
 }  // namespace seqsplit

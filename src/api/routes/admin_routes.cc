@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <limits>
 
+#include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "api/requests/generation_request.h"
 #include "api/routes/admin_change.h"
+#include "base/unix_time.h"
 
 namespace seqsplit {
 namespace {
@@ -15,14 +17,16 @@ using nlohmann::json;
 constexpr size_t kMaxNameBytes = 200;
 
 // Every change is ordered, so it precedes its key's revocation or fails.
-ClientCall BuildAuthorizedCall(const std::string& registry_key, ChangeBuilder build_change) {
+ClientCall BuildAuthorizedCall(const Principal& caller, Access access, ChangeBuilder build_change) {
   return ChangeRegistryCall{
-      registry_key,
-      [registry_key, build_change = std::move(build_change)](
+      caller.registry_key,
+      [caller, access, build_change = std::move(build_change)](
           const RegistryReader& read_registry) -> Result<RegistryChange> {
-        const RegistryEntries entries = read_registry(registry_key);
-        const auto key = ParseApiKeyEntry(registry_key, entries.empty() ? "" : entries[0].second);
-        if (!key || key->role != Role::kAdmin) {
+        SEQSPLIT_RETURN_IF_ERROR(CheckCredential(read_registry, caller));
+        const RegistryEntries entries = read_registry(caller.registry_key);
+        const auto key =
+            ParseApiKeyEntry(caller.registry_key, entries.empty() ? "" : entries[0].second);
+        if (access == Access::kAdmin && (!key || key->role != Role::kAdmin)) {
           return MakeError(ErrorCode::kPermissionDenied, "This route needs an admin key.");
         }
         SEQSPLIT_ASSIGN_OR_RETURN(RegistryChange change, build_change(read_registry));
@@ -31,25 +35,15 @@ ClientCall BuildAuthorizedCall(const std::string& registry_key, ChangeBuilder bu
       }};
 }
 
-RouteResult ApplyChange(const ChangeParser& parse_change, RequestContext& context) {
+RouteResult ApplyChange(const ChangeParser& parse_change, Access access, RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const AdminChange change, parse_change(context));
-  const ClientCall call = BuildAuthorizedCall(context.principal.registry_key, change.build_change);
-  ApiResult<ChangeApplied> applied =
-      co_await CallCluster<ChangeApplied>(context.services.cluster, call);
-  if (applied) co_return BuildChangeResponse(*applied, change.format_reply(*applied));
-  if (applied.error().message == kLastAdminKeyMessage) applied.error().code = "last_admin_key";
-  co_return std::unexpected(applied.error());
+  co_return co_await ApplyOrderedChange(context, change, access);
 }
 
 Awaitable<ApiResult<std::vector<Person>>> ReadPeople(const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
                                (co_await context.RunCall<RegistryRead, ReadRegistryCall>()));
-  co_return ListPeople([&](const std::string& key_prefix) {
-    const auto entries = std::ranges::equal_range(
-        registry.entries, key_prefix, {},
-        [&](const auto& entry) { return entry.first.substr(0, key_prefix.size()); });
-    return RegistryEntries(entries.begin(), entries.end());
-  });
+  co_return ListPeople(MakeRegistryReader(registry.entries));
 }
 
 RouteResult GetKeys(RequestContext& context) {
@@ -83,11 +77,6 @@ std::optional<std::string> ParseGroup(RequestFields& fields) {
 
 std::optional<int> ParseWholeDocumentDeadline(RequestFields& fields) {
   return fields.GetInteger("whole_document_deadline_ms", 0, kMaxRequestDeadlineMs);
-}
-
-json FormatChangedKey(const ChangeApplied& applied) {
-  const WriteRegistryCall& write = applied.writes.back();
-  return FormatPrincipalJson(ParseApiKeyEntry(write.key, write.value.value()).value());
 }
 
 json FormatNewKey(const std::string& api_key, const ChangeApplied& applied) {
@@ -154,8 +143,7 @@ ApiResult<AdminChange> ParseKeyRotation(const RequestContext& context) {
       .is_key_supplied = supplied_key.has_value(),
       .hands_over_records = fields.GetBool("hand_over_records").value_or(false),
       .caller = context.principal,
-      .unix_ms =
-          std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1)};
+      .unix_ms = GetUnixTimeMs()};
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
   return AdminChange{[rotation](const RegistryReader& read_registry) {
                        return BuildKeyRotation(read_registry, rotation);
@@ -242,9 +230,23 @@ ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestCon
 
 }  // namespace
 
+RouteResult ApplyOrderedChange(RequestContext& context, const AdminChange& change, Access access) {
+  const ClientCall call = BuildAuthorizedCall(context.principal, access, change.build_change);
+  ApiResult<ChangeApplied> applied =
+      co_await CallCluster<ChangeApplied>(context.services.cluster, call);
+  if (applied) co_return BuildChangeResponse(*applied, change.format_reply(*applied));
+  if (applied.error().message == kLastAdminKeyMessage) applied.error().code = "last_admin_key";
+  co_return std::unexpected(applied.error());
+}
+
+json FormatChangedKey(const ChangeApplied& applied) {
+  const WriteRegistryCall& write = applied.writes.back();
+  return FormatPrincipalJson(ParseApiKeyEntry(write.key, write.value.value()).value());
+}
+
 Route BuildChangeRoute(const std::string& method, const std::string& path_pattern,
-                       const ChangeParser& parse_change) {
-  return {method, path_pattern, Access::kAdmin, std::bind_front(ApplyChange, parse_change)};
+                       const ChangeParser& parse_change, Access access) {
+  return {method, path_pattern, access, std::bind_front(ApplyChange, parse_change, access)};
 }
 
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {
@@ -270,6 +272,8 @@ std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) 
     add_change(route.method, route.path_pattern, std::bind_front(ParseNodeChange, route));
   }
   std::ranges::move(BuildWorkerRoutes(), std::back_inserter(routes));
+  std::ranges::move(BuildDirectoryRoutes(), std::back_inserter(routes));
+  std::ranges::move(BuildSignInRoutes(), std::back_inserter(routes));
   return routes;
 }
 

@@ -25,6 +25,8 @@
 
 namespace seqsplit {
 
+class DirectoryService;
+
 // The limit of connections bounds the sum of these.
 inline constexpr size_t kMaxUncountedBodyBytes = size_t{8} << 10;
 inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
@@ -42,6 +44,7 @@ struct ApiServices {
   ClusterService& cluster;
   const Tokenizer& tokenizer;
   ApiMetrics metrics;
+  const std::shared_ptr<DirectoryService> directory;
   VocabularyArchive vocabularies{settings.vocabulary_directory, tokenizer};
   // Read once, because a hung disk would block an I/O thread. A node restarts when its CA changes.
   const Result<std::string> authority_certificate = ReadFile(settings.authority_certificate_file);

@@ -284,7 +284,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
                              std::atomic<bool>& is_authenticated) {
   using namespace boost::asio::experimental::awaitable_operators;
   RateLimiter::Permit permit;
-  size_t max_body_bytes = 0;
+  size_t max_body_bytes = route.max_body_bytes;
   if (route.access != Access::kPublic) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeHeader(route, context));
     is_authenticated = true;

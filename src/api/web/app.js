@@ -2,6 +2,7 @@
 
 import { ClusterClient } from "./client.js";
 import { Conversation } from "./conversation.js";
+import { endSession, showCredentials } from "./credentials.js";
 import { runDashboard } from "./dashboard.js";
 import { createIncompleteListNotices, createNotice, createUnreachedNotices, getElement } from "./dom.js";
 import { warnIfFailoverIsBlocked } from "./failover_notice.js";
@@ -9,6 +10,7 @@ import { showHandoverNotice } from "./handover_notice.js";
 import { HistoryList, deleteConversation, formatConversationHash, listRecords } from "./history.js";
 import { showKeys } from "./keys.js";
 import { showProgramRecords } from "./program_records.js";
+import { prepareSignInForm, showSignInForm } from "./sign_in_form.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
 const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
@@ -60,12 +62,13 @@ async function signIn(apiKey, storage) {
     account = person;
     getElement("account-name").textContent = person.name;
   } catch (error) {
-    getElement("sign-in").hidden = false;
+    showSignInForm();
     getElement("sign-in-notices").replaceChildren(createNotice("error", error.message));
     return;
   }
   getElement("sign-in").remove();
   getElement("admin-links").hidden = !account.admin;
+  getElement("credentials-link").hidden = !account.directory_username;
   getElement("app").hidden = false;
   showHandoverNotice(account);
   historyList = new HistoryList(client, confirmDeletion);
@@ -99,6 +102,7 @@ function showNewConversation() {
 async function showView() {
   const [name, id, recordId, mode] = location.hash.slice(1).split("/");
   const views = account.admin ? ["records", "dashboard", "keys"] : ["records"];
+  if (account.directory_username) views.push("credentials");
   const view = views.includes(name) ? name : "chat";
   const isOpen = recordId && recordId === conversation?.lastRecordId;
   let opensConversation = view === "chat" && !isOpen;
@@ -106,7 +110,7 @@ async function showView() {
     opensConversation = false;
     setConversationUrl();
   }
-  for (const other of ["chat", "records", "dashboard", "keys"]) {
+  for (const other of ["chat", "records", "dashboard", "keys", "credentials"]) {
     getElement(`${other}-view`).hidden = other !== view;
   }
   for (const link of getElement("view-links").querySelectorAll("a")) {
@@ -116,6 +120,7 @@ async function showView() {
   const { signal } = (viewController = new AbortController());
   if (view === "dashboard") runDashboard(client, signal);
   if (view === "keys") showKeys(client, account.person_id);
+  if (view === "credentials") showCredentials(client, account);
   if (view === "records") showProgramRecords(client);
   if (opensConversation || !conversation) openNewConversation();
   // No question can be asked until the stored documents are loaded.
@@ -177,14 +182,16 @@ async function confirmDeletion(id, title) {
   await refreshHistory();
 }
 
-getElement("sign-in").onsubmit = (event) => {
-  event.preventDefault();
-  const storage = getElement("remember-key").checked ? localStorage : sessionStorage;
-  signIn(getElement("api-key").value.trim(), storage);
-};
-getElement("sign-out").onclick = () => {
+getElement("sign-out").onclick = async () => {
   if (!confirmLeaving()) return;
   localStorage.removeItem(KEY_STORAGE_NAME);
+  forgetKey();
+  getElement("app").hidden = true;
+  client.onUnauthenticated = () => {};
+  if (!(await endSession(client, account))) {
+    const message = "This browser is signed out, but the machines did not confirm the end of its session.";
+    sessionStorage.setItem(SIGN_OUT_REASON_STORAGE_NAME, message);
+  }
   signOut();
 };
 
@@ -205,6 +212,7 @@ const signOutReason = sessionStorage.getItem(SIGN_OUT_REASON_STORAGE_NAME);
 sessionStorage.removeItem(SIGN_OUT_REASON_STORAGE_NAME);
 if (signOutReason) getElement("sign-in-notices").append(createNotice("error", signOutReason));
 
+const formPreparation = prepareSignInForm(signIn);
 const keyStorage = [sessionStorage, localStorage].find((store) => store.getItem(KEY_STORAGE_NAME));
 if (keyStorage) signIn(keyStorage.getItem(KEY_STORAGE_NAME), keyStorage);
-else getElement("sign-in").hidden = false;
+else formPreparation.then(showSignInForm);

@@ -10,9 +10,12 @@ export function showHandoverNotice(person) {
   if (!person.handover_count || localStorage.getItem(storageName) === handoverId) return;
   const time = new Date(person.last_handover_unix_ms).toLocaleString();
   const repeats = person.handover_count > 1 ? ` This has happened ${person.handover_count} times.` : "";
+  const action = person.directory_username
+    ? "changed which directory, account or key opens"
+    : "received a key that opens";
   const text =
-    `On ${time}, an administrator (${person.last_handover_admin_id}) received a key that opens ` +
-    `your earlier conversations.${repeats} Report it if you did not ask for that. `;
+    `${person.directory_username ? "By" : "On"} ${time}, an administrator (${person.last_handover_admin_id}) ` +
+    `${action} your earlier conversations.${repeats} Report it if you did not ask for that. `;
   const dismissNotice = () => {
     localStorage.setItem(storageName, handoverId);
     notice.remove();

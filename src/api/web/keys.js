@@ -53,7 +53,7 @@ async function applyChange(client, change) {
         person.name,
         ROLE_NAMES[person.role],
         person.group ?? "",
-        person.key_id ?? "Revoked",
+        describeKey(person),
         person.is_disabled ? createAction("Confirm", confirmKey) : "",
         createAction("New key", rotateKey),
         person.id === ownPersonId && person.first_readable_rotation === 0
@@ -66,6 +66,11 @@ async function applyChange(client, change) {
   } catch (error) {
     notices.append(createNotice("error", error.message));
   }
+}
+
+function describeKey({ key_id: keyId, directory_username: username }) {
+  if (!username) return keyId ?? "Revoked";
+  return `Account ${username}${keyId ? "" : " (signed out)"}`;
 }
 
 async function createKey(client) {
@@ -83,6 +88,8 @@ function sendRotation(client, person, fields, onReply) {
 
 async function rotateKey(client, person, handsOverRecords = false) {
   const fields = { hand_over_records: handsOverRecords };
+  const unlinkQuestion = `A key replaces the office account of ${person.name}, which then opens none of their conversations. Continue?`;
+  if (person.directory_username && !confirm(unlinkQuestion)) return [];
   if (person.id === ownPersonId) return rotateOwnKey(client, person, fields);
   const effect = handsOverRecords
     ? "The new key opens their conversations. They are told so when they sign in."
@@ -106,7 +113,7 @@ async function rotateOwnKey(client, person, fields) {
 
 const createKeyNotices = (key) => [createKeyNotice(`The key for ${key.name} is shown only now: `, key)];
 
-function createKeyNotice(text, key) {
+export function createKeyNotice(text, key) {
   const code = createElement("code", {}, key.api_key);
   const copyButton = createCopyButton(() => key.api_key);
   return createNotice("info", text, code, copyButton);
@@ -119,7 +126,9 @@ async function confirmKey(client, person) {
 }
 
 function revokeKey(client, person) {
-  const question = `Revoke the key of ${person.name}? Their conversations stay stored.`;
+  const question = person.directory_username
+    ? `End all sessions and keys of ${person.name}? They can sign in again while the directory allows it.`
+    : `Revoke the key of ${person.name}? Their conversations stay stored.`;
   return deleteIfConfirmed(client, question, `${KEYS_PATH}/${person.key_id}`);
 }
 

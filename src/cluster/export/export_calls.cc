@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "cluster/directory_key.h"
 #include "cluster/protocol_key.h"
 
 namespace seqsplit {
@@ -80,7 +81,7 @@ wire::ExportPage ExportCalls::BuildRegistryPage() const {
     if (key.starts_with(kDeletedKeyPrefix)) key.erase(0, kDeletedKeyPrefix.size());
     const wire::CatalogEntry* entry = context_.catalog.Find(wire::CatalogEntry::REGISTRY, key);
     if (entry != nullptr && !HasSecret(*entry) && key != kLastBackupKey &&
-        key != kProtocolVersionKey)
+        key != kProtocolVersionKey && key != kDirectoryConfigurationKey)
       *page.add_catalog_entries() = *entry;
   }
   page.set_next_cursor(fmt::format("{}0", kMarkerCursorPrefix));

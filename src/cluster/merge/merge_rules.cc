@@ -10,9 +10,9 @@ namespace seqsplit {
 namespace {
 
 constexpr std::array kMergedKeyPrefixes = {
-    kRestoreKeyPrefix,   "api_key/",       "revoked_key/",   "current_key/", "setting/",
-    "measured_table/",   "calibration/",   "routing_probe/", "predecessor/", "worker_restriction/",
-    "worker_exclusion/", kMatterKeyPrefix, kMemberKeyPrefix};
+    kRestoreKeyPrefix,   "api_key/",     "revoked_key/",   "current_key/",  "setting/",
+    "measured_table/",   "calibration/", "routing_probe/", "predecessor/",  "worker_restriction/",
+    "worker_exclusion/", "credential/",  kMatterKeyPrefix, kMemberKeyPrefix};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;

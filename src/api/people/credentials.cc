@@ -1,0 +1,117 @@
+#include "api/people/credentials.h"
+
+#include <algorithm>
+
+#include "base/json_fields.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kPersonIdPrefix = "key_";
+constexpr size_t kIdDigitCount = 16;
+
+const char* GetKindName(CredentialKind kind) {
+  return kind == CredentialKind::kSession ? "session" : "key";
+}
+
+}  // namespace
+
+std::string Credential::GetId() const {
+  return fmt::format("{}_{}", GetKindName(kind), secret_hash.substr(0, kIdDigitCount));
+}
+
+std::string FormatCredentialToken(const CredentialToken& token) {
+  return token.secret + "-" + token.person_id.substr(kPersonIdPrefix.size());
+}
+
+std::optional<CredentialToken> ParseCredentialToken(const std::string& text) {
+  const size_t offset = text.find_last_not_of("0123456789abcdef");
+  if (offset == std::string::npos || text[offset] != '-' ||
+      text.size() != offset + 1 + kIdDigitCount || !HasApiKeyFormat(text.substr(0, offset)))
+    return std::nullopt;
+  return CredentialToken{std::string(kPersonIdPrefix) + text.substr(offset + 1),
+                         text.substr(0, offset)};
+}
+
+std::string GetCredentialPrefix(const std::string& person_id) {
+  return fmt::format("{}{}/", kCredentialRegistryPrefix, person_id);
+}
+
+std::optional<Credential> ParseCredential(const std::string& registry_key, std::string_view value) {
+  const auto object = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+  const JsonFields fields(object, "credential");
+  const auto expiry_unix_ms = fields.Get<int64_t>("expiry_unix_ms");
+  const Credential credential{
+      .kind = expiry_unix_ms != 0 ? CredentialKind::kSession : CredentialKind::kProgramKey,
+      .secret_hash = fields.Get<std::string>("secret_hash"),
+      .name = fields.Get<std::string>("name"),
+      .allows_admin = fields.Get<bool>("allows_admin"),
+      .created_unix_ms = fields.Get<int64_t>("created_unix_ms"),
+      .expiry_unix_ms = expiry_unix_ms,
+      .account_registry_key = fields.Get<std::string>("account_key"),
+      .registry_key = registry_key};
+  return fields.GetStatus() ? std::optional(credential) : std::nullopt;
+}
+
+Principal ApplyCredential(Principal account_key, const Credential& credential) {
+  account_key.key_id = credential.GetId();
+  account_key.credential = {credential.registry_key, credential.secret_hash,
+                            credential.expiry_unix_ms};
+  if (!credential.allows_admin) account_key.role = Role::kUser;
+  return account_key;
+}
+
+Status CheckCredential(const RegistryReader& read_registry, const Principal& caller) {
+  if (caller.credential.registry_key.empty()) return {};
+  const RegistryEntries entries = read_registry(caller.credential.registry_key);
+  if (!entries.empty() && entries.front().second.contains(caller.credential.secret_hash)) return {};
+  return MakeError(ErrorCode::kUnauthenticated, "The session or key was revoked.");
+}
+
+std::vector<Credential> ListCredentials(const RegistryEntries& entries, const Principal& person,
+                                        CredentialKind kind, int64_t unix_ms) {
+  std::vector<Credential> credentials;
+  for (const auto& [registry_key, value] : entries) {
+    std::optional<Credential> credential = ParseCredential(registry_key, value);
+    if (credential && credential->kind == kind && !credential->IsExpired(unix_ms) &&
+        credential->account_registry_key == person.registry_key)
+      credentials.push_back(*std::move(credential));
+  }
+  std::ranges::stable_sort(credentials, {}, &Credential::created_unix_ms);
+  return credentials;
+}
+
+Result<WriteRegistryCall> BuildCredentialCreation(const RegistryReader& read_registry,
+                                                  const Principal& person, Credential credential) {
+  const std::string prefix = GetCredentialPrefix(person.id);
+  const std::vector<Credential> held =
+      ListCredentials(read_registry(prefix), person, credential.kind, credential.created_unix_ms);
+  const nlohmann::json value = {{"secret_hash", std::move(credential.secret_hash)},
+                                {"name", std::move(credential.name)},
+                                {"allows_admin", credential.allows_admin},
+                                {"created_unix_ms", credential.created_unix_ms},
+                                {"expiry_unix_ms", credential.expiry_unix_ms},
+                                {"account_key", person.registry_key}};
+  for (int slot = 0; slot < kCredentialSlotCount; ++slot) {
+    const std::string key = fmt::format("{}{}/{:02}", prefix, GetKindName(credential.kind), slot);
+    if (std::ranges::count(held, key, &Credential::registry_key) == 0)
+      return WriteRegistryCall{key, value.dump()};
+  }
+  if (credential.kind == CredentialKind::kSession)
+    return WriteRegistryCall{held.front().registry_key, value.dump()};
+  return MakeError(ErrorCode::kConflict, "You have the maximum of {} keys. Revoke one first.",
+                   kCredentialSlotCount);
+}
+
+Result<RegistryChange> BuildCredentialRevocation(const RegistryReader& read_registry,
+                                                 const Principal& person, CredentialKind kind,
+                                                 std::string_view id) {
+  // A session that has expired by this node's clock can still be valid by another's.
+  for (const Credential& credential : ListCredentials(read_registry(GetCredentialPrefix(person.id)),
+                                                      person, kind, /*unix_ms=*/0)) {
+    if (credential.GetId() == id) return RegistryChange{.writes = {{credential.registry_key, ""}}};
+  }
+  return MakeError(ErrorCode::kNotFound, "You have no {} with this ID.", GetKindName(kind));
+}
+
+}  // namespace seqsplit

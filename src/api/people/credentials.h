@@ -1,0 +1,70 @@
+#pragma once
+
+// The browser sessions and program keys of people who sign in with a directory account, as pure
+// functions of the registry. Each is valid only while the account key that it names is; see
+// directory_people.h. The registry keeps a deleted key forever, so a person has a fixed number of
+// slots, which are emptied and reused.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/people/api_key.h"
+
+namespace seqsplit {
+
+inline constexpr std::string_view kCredentialRegistryPrefix = "credential/";
+inline constexpr int kCredentialSlotCount = 16;  // For each person and kind.
+
+enum class CredentialKind : uint8_t { kSession, kProgramKey };
+
+struct Credential {
+  CredentialKind kind = CredentialKind::kSession;
+  std::string secret_hash;
+  std::string name;           // Of a program key; a session has its client's IP address.
+  bool allows_admin = false;  // If false, it has the role "user", whatever its person's is.
+  int64_t created_unix_ms = 0;
+  int64_t expiry_unix_ms = 0;  // 0 for a program key.
+  std::string account_registry_key;
+  std::string registry_key;
+
+  std::string GetId() const;
+  bool IsExpired(int64_t unix_ms) const { return expiry_unix_ms != 0 && unix_ms >= expiry_unix_ms; }
+};
+
+// What a client sends as its bearer key.
+struct CredentialToken {
+  std::string person_id;
+  std::string secret;  // A result of GenerateApiKey.
+};
+
+std::string FormatCredentialToken(const CredentialToken& token);
+std::optional<CredentialToken> ParseCredentialToken(const std::string& text);
+
+// Returns the prefix of the registry keys of all the person's slots.
+std::string GetCredentialPrefix(const std::string& person_id);
+
+// Returns nothing for an empty slot.
+std::optional<Credential> ParseCredential(const std::string& registry_key, std::string_view value);
+
+// Returns `account_key` as the holder of `credential`.
+Principal ApplyCredential(Principal account_key, const Credential& credential);
+
+// Fails with kUnauthenticated if the session or program key that `caller` used has been revoked.
+Status CheckCredential(const RegistryReader& read_registry, const Principal& caller);
+
+// Returns the valid credentials of `person` at `unix_ms`, oldest first. `entries` are the
+// registry's under GetCredentialPrefix.
+std::vector<Credential> ListCredentials(const RegistryEntries& entries, const Principal& person,
+                                        CredentialKind kind, int64_t unix_ms);
+
+// Without a free slot, a session replaces the oldest, and a program key fails with kConflict.
+Result<WriteRegistryCall> BuildCredentialCreation(const RegistryReader& read_registry,
+                                                  const Principal& person, Credential credential);
+
+// Fails with kNotFound unless `person` has a credential with `kind` and `id`.
+Result<RegistryChange> BuildCredentialRevocation(const RegistryReader& read_registry,
+                                                 const Principal& person, CredentialKind kind,
+                                                 std::string_view id);
+
+}  // namespace seqsplit

@@ -66,6 +66,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## Passages
 
 - [Ranking sentences for a question](passage-ranking.md)
+- [Searching the library](library-search.md)
 - [Ranking whole clauses](ranking-whole-clauses.md)
 - [Expanding a request with a draft model](request-expansion.md)
 - [Translating a request](request-translation.md)
@@ -115,6 +116,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [One memory bound for requests, embeddings and the draft model](one-memory-bound.md)
 - [Resident memory](resident-memory.md)
 - [Spans on disk](spans-on-disk.md)
+- [Stored contexts of filed documents](stored-contexts.md)
 - [Standby copies on disk](standbys-on-disk.md)
 
 ## Recovery

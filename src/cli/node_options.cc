@@ -171,6 +171,10 @@ void NodeOptions::AddServingOptions(CLI::App& parser) {
       .add_option("--memory-budget-mb", memory_budget_mb,
                   "MiB for keys and values; 0: at least half of what the weights leave")
       ->check(CLI::Range(0, 1 << 30));
+  parser
+      .add_option("--context-disk-mb", context_disk_mb,
+                  "MiB of disk for the contexts of filed documents; 0: none; -1: up to 32,768")
+      ->check(CLI::Range(-1, 1 << 30));
   AddSettingOptions(parser, setting_texts);
   const std::map<std::string, Balancing> balancing_names = {{"auto", Balancing::kAuto},
                                                             {"off", Balancing::kOff},
@@ -232,6 +236,7 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
   result.secret = std::move(secret);
   if (result.machine_id.empty()) result.machine_id = ReadMachineId();
   result.memory_budget_bytes = memory_budget_mb << 20;
+  if (context_disk_mb >= 0) result.context_disk_bytes = context_disk_mb << 20;
   result.enrolment_id = ParseEnrolmentId(result.secret).value_or("");
   if (is_lend_only && !result.IsWorker()) {
     return MakeError(ErrorCode::kInvalidArgument,

@@ -55,6 +55,7 @@ struct NodeOptions {
   bool is_plain_http = false;
   bool is_lend_only = false;
   int64_t memory_budget_mb = 0;
+  int64_t context_disk_mb = -1;  // Negative selects the default.
   SettingTexts setting_texts;
   std::string log_level = "info";
 

@@ -107,6 +107,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   http.metrics_registry = node->GetMetricsRegistry();
   http.selection = node->GetSelection();
   http.library = node->GetLibrary();
+  http.search = node->GetSearch();
   http.admin_routes = BuildAdminRoutes(*node);
   http.list_cluster_secrets = [&] {
     return BuildPeerTrust(settings.secret, node->GetState()).secrets;

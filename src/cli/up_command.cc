@@ -400,7 +400,8 @@ CommandAction DefineUp(CLI::App& parser) {
   options->restore.AddOptions(parser, "--restore");
   const size_t own_option_count = parser.get_options().size();
   AddSettingOptions(parser, options->setting_texts);
-  for (const char* name : {"--balancing", "--draft-model", "--encoder", "--log-level"}) {
+  for (const char* name :
+       {"--balancing", "--context-disk-mb", "--draft-model", "--encoder", "--log-level"}) {
     parser.add_option(name)->description("As for `seqsplit serve`");
   }
   return [options, &parser, own_option_count] {

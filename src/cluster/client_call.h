@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/stored_context.h"
 #include "cluster/types.h"
 #include "plan/record.h"
 
@@ -208,10 +209,11 @@ struct MergeCall {
   std::shared_ptr<const MergeRequest> request;
 };
 
-using ClientCall = std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall,
-                                DeleteCall, ListRecordsCall, WriteRegistryCall, ChangeRegistryCall,
-                                ReadRegistryCall, ReadStatusCall, PauseFlexCall, RetainRecordCall,
-                                AcceptRecordLossCall, MergeCall, ExportCall, StoreBlobCall>;
+using ClientCall =
+    std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
+                 ListRecordsCall, WriteRegistryCall, ChangeRegistryCall, ReadRegistryCall,
+                 ReadStatusCall, PauseFlexCall, RetainRecordCall, AcceptRecordLossCall, MergeCall,
+                 ExportCall, StoreBlobCall, SelectStoredContextsCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 
@@ -310,9 +312,10 @@ struct CallFailed {
   bool is_repeat_unsafe = false;   // The call can still run, and a repeat would run too.
 };
 
-using ClientEvent = std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced,
-                                 PrefillCompleted, RecordRead, RecordsListed, ChangeApplied,
-                                 RegistryRead, StatusRead, BatchMerged, PageExported, CallFailed>;
+using ClientEvent =
+    std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced, PrefillCompleted,
+                 RecordRead, RecordsListed, ChangeApplied, RegistryRead, StatusRead, BatchMerged,
+                 PageExported, StoredContextsListed, CallFailed>;
 
 // Returns whether `event` is the last one of its call.
 inline bool IsFinalEvent(const ClientEvent& event) {

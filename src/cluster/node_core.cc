@@ -160,6 +160,9 @@ struct NodeCore::Components {
                             gateway.HandlePrefillCall(call_id, call);
                           },
                           [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
+                          [&](SelectStoredContextsCall& call) {
+                            worker.HandleSelectStoredContextsCall(call_id, call);
+                          },
                           [&](ReadStatusCall& call) {
                             core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
                           },
@@ -305,6 +308,7 @@ struct NodeCore::Components {
     status["cache_bytes"] = worker.GetCache().CountBytes();
     status["span_file_bytes"] = worker.GetFiles().CountBytes();
     status["span_file_written_bytes"] = worker.GetFiles().CountWrittenBytes();
+    status["stored_context_bytes"] = worker.GetFiles().CountStoredContextBytes();
     status["totals"] = request_log.FormatTotals();
     if (call.includes_requests) {
       status["requests"] = request_log.FormatRequests();

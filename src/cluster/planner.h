@@ -53,6 +53,7 @@ struct NewRequest {
   bool is_urgent = false;      // Otherwise the planner decides; see Placement::is_urgent.
   // The positions of documents, which may become Plan::seven_bit_ranges, in ascending order.
   std::vector<TokenRange> document_ranges;
+  NodeId required_owner;  // Unless it is empty, this node gets the last task.
 };
 
 struct Proposal {

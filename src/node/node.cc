@@ -46,6 +46,8 @@
 #include "node/storage/store_set_aside.h"
 #include "node/storage/store_setup.h"
 #include "plan/weight_agreement.h"
+#include "search/context_prefetcher.h"
+#include "search/search_service.h"
 
 namespace seqsplit {
 namespace {
@@ -66,6 +68,9 @@ constexpr std::chrono::seconds kCertificateCheckInterval(10);
 constexpr milliseconds kMinDrainTime(300);
 // A new gateway would cancel a move in progress, so the streams' handover waits for the moves.
 constexpr std::chrono::seconds kMaxHandoverDelay(15);
+
+constexpr int kSearchIndexBudgetDivisor = 8;
+constexpr int64_t kDefaultContextDiskBytes = int64_t{32} << 30;
 
 std::unexpected<Error> MakeSuccessorError(const NodeSettings& settings) {
   return MakeError(ErrorCode::kConflict,
@@ -149,6 +154,7 @@ class RunningNode final : public Node {
     draft_allocator_.emplace(GetModel());
     perplexity_check_ = std::make_unique<PerplexityCheck>(GetModel(), settings_.thread_count);
     library_ = std::make_shared<Library>(GetService(), settings_.node_id);
+    StartSearchServices(memory_budget);
     model_rollout_.emplace(driver_->GetCore(), GetService());
     document_expiry_.emplace(driver_->GetCore(), GetService());
     probe_calibration_.emplace(GetModel(), driver_->GetCore(), GetService());
@@ -170,6 +176,7 @@ class RunningNode final : public Node {
         LogSettingWarnings(settings_, *driver_->GetCore().GetSettings());
       }
       is_in_prefill_ = GetSelf().prefill_backlog.count() > 0;
+      search_->SetIndexingPaused(is_in_prefill_);
       UpdateExternalMemory();
       UpdateSpareResources();
       if (weight_monitor_.ShouldReloadWeights(GetModel().weights, driver_->GetMemoryStatus(),
@@ -190,6 +197,7 @@ class RunningNode final : public Node {
       }
       RecordWorkerExclusion();
       UpdateSelection();
+      UpdateContextPrefetcher();
       model_rollout_->UpdateRegistry(GetModelIdentity());
       document_expiry_->UpdateRegistry();
       protocol_activation_->UpdateRegistry();
@@ -237,6 +245,7 @@ class RunningNode final : public Node {
   const Model& GetModel() const override { return *assets_.model; }
   std::shared_ptr<SelectionService> GetSelection() const override { return selection_; }
   std::shared_ptr<Library> GetLibrary() const override { return library_; }
+  std::shared_ptr<SearchService> GetSearch() const override { return search_; }
   std::string GetModelName() const override { return assets_.located_model.identity.name(); }
   wire::NodeState GetState() const override { return state_file_->GetState(); }
   std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const override {
@@ -270,6 +279,29 @@ class RunningNode final : public Node {
     selection_->EraseIdleEmbeddings(ComputeCacheLifetime(settings->GetRetentionPeriod()));
   }
 
+  // Random weights answer nothing, so by default they store no context.
+  void StartSearchServices(const MemoryBudget& memory_budget) {
+    search_ = std::make_shared<SearchService>(
+        library_, memory_budget.session_bytes / kSearchIndexBudgetDivisor);
+    context_prefetcher_.emplace(ContextPrefetcher::Dependencies{
+        *library_, GetService(), library_->GetClient(), GetModel(), settings_.node_id,
+        settings_.data_directory,
+        settings_.context_disk_bytes.value_or(
+            GetModelName().starts_with("random:") ? 0 : kDefaultContextDiskBytes)});
+  }
+
+  void UpdateContextPrefetcher() {
+    const NodeView& self = GetSelf();
+    ContextPrefetcher::NodeState state{
+        .is_idle = self.AcceptsTasks() && self.generating_session_count == 0 && !is_in_prefill_,
+        .is_draining = self.is_draining};
+    for (const auto& [node, member] : driver_->GetView().nodes) {
+      if (member.stores_records && driver_->GetCore().HasLease())
+        state.storage_nodes.push_back(node);
+    }
+    context_prefetcher_->SetNodeState(std::move(state));
+  }
+
   ModelTaskDispatcher GetTaskDispatcher() {
     return [this](const ModelTask& task, const auto& run_locally) {
       return model_tasks_->DispatchTask(task, run_locally);
@@ -287,13 +319,14 @@ class RunningNode final : public Node {
   // contexts.
   void UpdateExternalMemory() {
     RequestMemory& requests = RequestMemory::GetProcessMemory();
+    const int64_t index_bytes = search_->GetIndexBytes();  // It is reserved, as requests are.
     const ExternalMemory memory{
         .optional_bytes =
             draft_model_->GetMemoryBytes() + draft_allocator_->GetMemoryBytes() + embedding_bytes_,
-        .request_bytes = requests.CountBudgetBytes()};
+        .request_bytes = requests.CountBudgetBytes() + index_bytes};
     if (std::exchange(external_memory_, memory) != memory) driver_->ApplyInput(memory);
     unneeded_bytes_ = driver_->GetCore().CountUnneededBytes();
-    requests.SetBudgetLimit(memory.request_bytes + unneeded_bytes_);
+    requests.SetBudgetLimit(memory.request_bytes - index_bytes + unneeded_bytes_);
     draft_model_->UnloadIfAbove(CountDraftLimitBytes(), [this] {
       if (const auto selector = selection_->GetLoadedSelector()) selector->SetExpander(nullptr);
     });
@@ -457,6 +490,11 @@ class RunningNode final : public Node {
     if (const auto agreement = FindWeightAgreement(GetModel().config.shape)) {
       fields["weight_agreement"] = FormatWeightAgreement(*agreement);
     }
+    fields["search_index"] = {{"bytes", search_->GetIndexBytes()},
+                              {"is_full", search_->IsIndexFull()}};
+    const ContextPrefetcher::Progress progress = context_prefetcher_->GetProgress();
+    fields["stored_contexts"] = {{"document_count", progress.document_count},
+                                 {"stored_count", progress.stored_count}};
     fields["set_aside_stores"] = set_aside_monitor_->DescribeStores();
     fields["peer_address"] = network_->GetTransport().GetAdvertisedAddress();
     fields["protocol"] = protocol_activation_->DescribeVersions();
@@ -542,6 +580,8 @@ class RunningNode final : public Node {
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<CoreDriver> driver_;
   std::shared_ptr<Library> library_;
+  std::shared_ptr<SearchService> search_;
+  std::optional<ContextPrefetcher> context_prefetcher_;
   std::unique_ptr<LinkProber> prober_;
   std::unique_ptr<ZoneSurveyor> surveyor_;
   std::unique_ptr<ModelTaskExchange> model_tasks_;

@@ -17,6 +17,7 @@ class Registry;
 namespace seqsplit {
 
 class Library;
+class SearchService;
 class SelectionService;
 
 enum class NodeExit : uint8_t {
@@ -42,6 +43,7 @@ class Node {
   virtual const Model& GetModel() const = 0;
   virtual std::shared_ptr<SelectionService> GetSelection() const = 0;
   virtual std::shared_ptr<Library> GetLibrary() const = 0;
+  virtual std::shared_ptr<SearchService> GetSearch() const = 0;
   virtual std::string GetModelName() const = 0;
   virtual wire::NodeState GetState() const = 0;
   virtual std::shared_ptr<prometheus::Registry> GetMetricsRegistry() const = 0;

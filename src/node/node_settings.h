@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,8 @@ struct NodeSettings {
   std::string draft_model;                // See SelectDraftModelName.
   std::filesystem::path cache_directory;  // See LoadOptions.
   int thread_count = 1;
-  int64_t memory_budget_bytes = 0;  // 0 stands for ComputeDefaultBudgetBytes.
+  int64_t memory_budget_bytes = 0;            // 0 stands for ComputeDefaultBudgetBytes.
+  std::optional<int64_t> context_disk_bytes;  // The limit of stored contexts.
   Balancing balancing = Balancing::kAuto;
 
   // The argument of EncodeSettings, as JSON text. The registry's settings take precedence.

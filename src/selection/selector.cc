@@ -314,6 +314,23 @@ void Selector::ContributeEmbeddings(std::span<const std::string> texts,
                             });
 }
 
+PassageEmbeddings Selector::EmbedPassageTexts(std::span<const std::string> texts) {
+  const std::scoped_lock lock(state_->pool_mutex);
+  return EmbedPassages(*state_->pool, *state_->encoder, texts, /*distribute_job=*/{},
+                       state_->gate.CreateWaiter());
+}
+
+std::vector<QueryEmbedding> Selector::EmbedQueryTexts(std::span<const std::string> texts) {
+  if (texts.size() == 1) {
+    ThreadPool calling_thread(1);
+    return EmbedQueries(calling_thread, *state_->encoder, texts);
+  }
+  const std::scoped_lock lock(state_->pool_mutex);
+  return EmbedQueries(*state_->pool, *state_->encoder, texts);
+}
+
+const SentenceEncoder& Selector::GetEncoder() const { return *state_->encoder; }
+
 std::shared_ptr<void> Selector::PauseEncoder() { return state_->gate.AcquirePause(); }
 
 void Selector::EraseScope(const std::string& cache_scope) {

@@ -70,6 +70,12 @@ class Selector {
   void ContributeEmbeddings(std::span<const std::string> texts,
                             const EmbeddingConsumer& consume_embedding);
 
+  // These two cache nothing. They wait for this selector's threads, except for a single query.
+  PassageEmbeddings EmbedPassageTexts(std::span<const std::string> texts);
+  std::vector<QueryEmbedding> EmbedQueryTexts(std::span<const std::string> texts);
+
+  const SentenceEncoder& GetEncoder() const;
+
   // See EncoderGate::AcquirePause.
   std::shared_ptr<void> PauseEncoder();
 

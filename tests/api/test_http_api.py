@@ -285,6 +285,8 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "convertDocument": b"Text",
         "prefillPrompt": {"messages": [{"role": "user", "content": LEASE}]},
         "tokenizePrompt": {"text": "Hi"},
+        "searchMatters": {"query": "Rent"},
+        "createEmbedding": {"input": "Rent"},
         "createKey": {"name": "Ada"},
         "confirmKeys": {"ids": []},
         "reassignMatter": {"person_id": "key_1"},

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "api/answers/file_search_call.h"
 #include "api/requests/message_parser.h"
 #include "cluster/serialized_tokens.h"
 #include "grammar/grammar_matcher.h"
@@ -166,7 +167,9 @@ std::string Answer::DecodePrompt() const {
 }
 
 std::vector<ChatMessage> Answer::RestorePromptMessages() const {
-  return RestoreMessages(metadata_.messages, DecodePrompt());
+  std::vector<ChatMessage> messages = RestoreMessages(metadata_.messages, DecodePrompt());
+  RemoveFileSearchExcerpts(metadata_, messages);
+  return messages;
 }
 
 bool Answer::ContinuesLastMessage() const {

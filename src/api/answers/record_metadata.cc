@@ -64,6 +64,7 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   WriteOptional(encoded, "call_syntax", metadata.call_syntax);
   if (!metadata.echoed_parameters.empty())
     encoded["echoed_parameters"] = metadata.echoed_parameters;
+  if (!metadata.file_search_call.empty()) encoded["file_search_call"] = metadata.file_search_call;
   if (!metadata.request_fingerprint.empty()) {
     encoded["request_fingerprint"] = metadata.request_fingerprint;
     encoded["normalized_fingerprint"] = metadata.normalized_fingerprint;
@@ -95,6 +96,7 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     ReadOptional(encoded, "prompt_time", metadata.prompt_time);
     ReadOptional(encoded, "call_syntax", metadata.call_syntax);
     metadata.echoed_parameters = encoded.value("echoed_parameters", "");
+    metadata.file_search_call = encoded.value("file_search_call", "");
     metadata.request_fingerprint = encoded.value("request_fingerprint", "");
     metadata.normalized_fingerprint = encoded.value("normalized_fingerprint", "");
     metadata.requires_structure = encoded.value("requires_structure", false);

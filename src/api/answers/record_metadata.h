@@ -57,6 +57,8 @@ struct RecordMetadata {
   std::optional<ToolCallSyntax> call_syntax;  // Set if the answer can have tool calls.
   // A JSON object of the request's parameters that the Responses API returns as given, or empty.
   std::string echoed_parameters;
+  // The `queries` and `results` of the request's file_search call, as a JSON object, or empty.
+  std::string file_search_call;
   // See RequestIdentity. Empty without an idempotency key.
   std::string request_fingerprint;
   std::string normalized_fingerprint;

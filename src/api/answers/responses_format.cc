@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "api/answers/file_search_call.h"
+
 namespace seqsplit {
 namespace {
 
@@ -54,7 +56,9 @@ json FormatOutputText(std::string_view text, json logprobs) {
 }
 
 json FormatOutputText(const Answer& answer) {
-  return FormatOutputText(answer.GetText(), answer.FormatLogprobs(0, answer.GetTokenCount()));
+  json part = FormatOutputText(answer.GetText(), answer.FormatLogprobs(0, answer.GetTokenCount()));
+  part["annotations"] = ListFileCitations(answer.GetMetadata(), answer.GetText());
+  return part;
 }
 
 json FormatMessage(const std::string& id, std::string_view role, std::string_view status,
@@ -142,6 +146,7 @@ json FormatResponse(const Answer& answer) {
                    {"usage", has_ended ? FormatUsage(answer) : json()}};
   if (!metadata.echoed_parameters.empty()) response.update(json::parse(metadata.echoed_parameters));
   for (json& tool : response["tools"]) {
+    if (tool["type"] == "file_search") continue;
     tool.emplace("parameters", nullptr);
     tool.emplace("strict", false);
   }
@@ -153,6 +158,8 @@ json FormatResponse(const Answer& answer) {
   } else if (GetStatus(answer) == "incomplete") {
     response["incomplete_details"] = {{"reason", "max_output_tokens"}};
   }
+  if (!metadata.file_search_call.empty())
+    response["output"].push_back(FormatFileSearchItem(metadata, GetItemId(answer, "fs_")));
   if (HasReasoningItem(answer)) {
     response["output"].push_back(
         FormatReasoningItem(answer, json::array({FormatReasoningText(answer.GetThinking())})));
@@ -178,13 +185,28 @@ std::string ResponsesFormat::FormatStartEvents(const Answer& answer) {
   json response = {{"response", FormatResponse(answer)}};
   // Without its tokens, a completed answer of an earlier release resembles a failed one.
   response["response"].update({{"status", "in_progress"}, {"error", nullptr}});
+  const bool has_search = !answer.GetMetadata().file_search_call.empty();
+  if (has_search) response["response"]["output"].erase(0);
   std::string events = FormatEvent("response.created", response);
   events += FormatEvent("response.in_progress", response);
+  if (has_search) events += FormatFileSearchEvents(answer);
   // If the model can think or call a tool, its tokens decide the kind of the first item.
   if (!answer.GetMetadata().thinking_markers && !answer.GetMetadata().call_syntax) {
     events += SwitchItem(answer, {ItemKind::kMessage});
   }
   return events;
+}
+
+std::string ResponsesFormat::FormatFileSearchEvents(const Answer& answer) {
+  const std::string item_id = GetItemId(answer, "fs_");
+  const json data = {{"output_index", ++output_index_},
+                     {"item", FormatFileSearchItem(answer.GetMetadata(), item_id)}};
+  std::string events = FormatEvent("response.output_item.added", data);
+  for (const char* type :
+       {"response.file_search_call.in_progress", "response.file_search_call.searching",
+        "response.file_search_call.completed"})
+    events += FormatEvent(type, {{"output_index", output_index_}, {"item_id", item_id}});
+  return events + FormatEvent("response.output_item.done", data);
 }
 
 std::string ResponsesFormat::FormatTokenEvent(const Answer& answer) {

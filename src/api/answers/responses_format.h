@@ -38,6 +38,8 @@ class ResponsesFormat final : public AnswerFormat {
     std::string_view text;
   };
 
+  std::string FormatFileSearchEvents(const Answer& answer);
+
   // Returns the events of the tokens that have none yet.
   std::string FormatPendingTokens(const Answer& answer);
 

@@ -19,6 +19,7 @@ class Registry;
 namespace seqsplit {
 
 class Library;
+class SearchService;
 class SelectionService;
 class Tokenizer;
 
@@ -71,7 +72,8 @@ struct HttpServerSettings {
 
   std::shared_ptr<prometheus::Registry> metrics_registry;  // Served at /metrics. Not null.
   std::shared_ptr<SelectionService> selection;             // Not null.
-  std::shared_ptr<Library> library;  // The routes of matters and files need it.
+  std::shared_ptr<Library> library;       // The routes of matters and files need it.
+  std::shared_ptr<SearchService> search;  // The search routes and the file_search tool need it.
   std::vector<AdminRoute> admin_routes;
   // For the backup routes. They can block. The argument is the client's IP address.
   std::function<bool(const std::string&)> is_backup_client = [](const auto&) { return false; };

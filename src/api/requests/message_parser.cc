@@ -145,7 +145,7 @@ ApiResult<std::vector<ChatMessage>> ParseMessages(const json* messages, const st
       SEQSPLIT_ASSIGN_OR_RETURN(const ToolCall call,
                                 ParseFunctionCall(fields, GetRequiredString(fields, "call_id")));
       AppendToolCalls(parsed, {&call, 1});
-    } else if (type != "reasoning") {
+    } else if (type != "reasoning" && type != "file_search_call") {
       SEQSPLIT_ASSIGN_OR_RETURN(parsed.emplace_back(), ParseMessage(fields));
     }
   }

@@ -18,13 +18,12 @@ constexpr size_t kTypicalBytesPerToken = 4;
 // turns can be the first. The scheduler finds which such prompt is cached.
 constexpr int kRestartTurnCount = 3;
 
-// The encoder needs every CPU. Flex tasks are paused until the result is destroyed.
+}  // namespace
+
 std::shared_ptr<void> PauseFlexTasks(ClusterService& cluster) {
   const CallId call_id = cluster.StartCall(PauseFlexCall{}, [](const ClientEvent&) {});
   return {&cluster, [call_id](ClusterService* service) { service->CloseCall(call_id); }};
 }
-
-}  // namespace
 
 std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings) {
   std::vector<SelectionStep> steps;

@@ -13,6 +13,7 @@
 
 namespace seqsplit {
 
+class ClusterService;
 struct GenerationRequest;
 struct RequestContext;
 
@@ -67,5 +68,8 @@ void EmbedDocuments(const RequestContext& context, std::span<const TokenId> prom
 
 // Returns the number of tokens that the model reads under `variant`.
 size_t CountVariantTokens(const PromptVariant& variant, std::span<const TokenId> prompt);
+
+// The encoder needs every CPU. Flex tasks are paused until the result is destroyed.
+std::shared_ptr<void> PauseFlexTasks(ClusterService& cluster);
 
 }  // namespace seqsplit

@@ -12,6 +12,7 @@
 #include "api/requests/message_parser.h"
 #include "api/requests/prompt_time.h"
 #include "api/requests/tool_prefix.h"
+#include "api/search/file_search_tool.h"
 #include "plan/weight_agreement.h"
 #include "selection/selection_service.h"
 #include "tokenizer/utf8.h"
@@ -24,11 +25,17 @@ using nlohmann::json;
 constexpr size_t kMaxIdempotencyKeyBytes = 255;
 constexpr int kMaxEventIndex = std::numeric_limits<int>::max() / 2;
 
-Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
-                                                     decltype(&ParseChatRequest) parse) {
+// Unless `file_search` is null, it receives the request's tool of that type.
+Awaitable<ApiResult<GenerationRequest>> ParseRequest(
+    RequestContext& context, decltype(&ParseChatRequest) parse,
+    std::optional<FileSearchTool>* file_search = nullptr) {
   GenerationRequest request;
-  const auto parse_request = [&](const json& body) -> ApiStatus {
+  const auto parse_fields = [&](const json& body) -> ApiStatus {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto compilation_permit, context.CheckSchemas(body));
+    SEQSPLIT_ASSIGN_OR_RETURN(request, parse(body, context.body, context.services.tokenizer));
+    return {};
+  };
+  const auto parse_request = [&](const json& body) -> ApiStatus {
     if (!context.GetRequest().GetHeader("idempotency-key").empty()) {
       // `body` has the text of each file in place of its bytes.
       SEQSPLIT_ASSIGN_OR_RETURN(json sent_body, context.ParseBody());
@@ -36,8 +43,10 @@ Awaitable<ApiResult<GenerationRequest>> ParseRequest(RequestContext& context,
           context.GetRequest().path, std::move(sent_body), context.body,
           context.services.tokenizer.IsUsedByChatTemplate("reasoning_effort"));
     }
-    SEQSPLIT_ASSIGN_OR_RETURN(request, parse(body, context.body, context.services.tokenizer));
-    return {};
+    if (file_search == nullptr || !HasFileSearchTool(body)) return parse_fields(body);
+    json other_fields = body;
+    SEQSPLIT_ASSIGN_OR_RETURN(*file_search, ExtractFileSearchTool(other_fields, context.body));
+    return parse_fields(other_fields);
   };
   const ApiStatus status = co_await ParseBodyAndConvertFiles(context, parse_request);
   if (!status) co_return std::unexpected(status.error());
@@ -319,10 +328,15 @@ RouteResult ResumeStream(RequestContext& context) {
 }
 
 RouteResult CreateResponse(RequestContext& context) {
+  std::optional<FileSearchTool> file_search;
   SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
-                               co_await ParseRequest(context, ParseResponsesRequest));
+                               co_await ParseRequest(context, ParseResponsesRequest, &file_search));
   if (const auto& previous_id = request.metadata.previous_response_id) {
     const ApiStatus status = co_await ContinueConversation(context, *previous_id, request);
+    if (!status) co_return std::unexpected(status.error());
+  }
+  if (file_search) {
+    const ApiStatus status = co_await RunFileSearchTool(context, *file_search, request);
     if (!status) co_return std::unexpected(status.error());
   }
   ResponsesFormat format;

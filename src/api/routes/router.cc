@@ -10,6 +10,7 @@
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
+#include "api/search/search_routes.h"
 #include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
 
@@ -219,8 +220,9 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   for (const std::vector<Route>& group :
        {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
         BuildDocumentRoutes(), BuildFileRoutes(), BuildMatterRoutes(), BuildMatterFileRoutes(),
-        BuildMemberRoutes(), BuildStatusRoutes(), BuildPageRoutes(), BuildMergeRoutes(),
-        BuildBackupRoutes(), BuildExportRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
+        BuildMemberRoutes(), BuildSearchRoutes(), BuildEmbeddingRoutes(), BuildStatusRoutes(),
+        BuildPageRoutes(), BuildMergeRoutes(), BuildBackupRoutes(), BuildExportRoutes(),
+        BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

@@ -46,6 +46,11 @@ PlanNegotiation::PlanNegotiation(SessionContext& context, uint64_t request_numbe
                           : call.is_flex                         ? wire::WORK_CLASS_FLEX
                           : deadline_ > context.default_deadline ? wire::WORK_CLASS_LONG_DEADLINE
                                                                  : wire::WORK_CLASS_DEADLINE);
+  if (is_speculative && !FindStoredContextKey(header_.context_tags()).empty()) {
+    deadline_ = on_time_limit_ = kFlexDeadline;
+    request_.set_work_class(wire::WORK_CLASS_FLEX);
+    request_.set_storing_node(context.view.self);
+  }
   if (!GetIdempotencyKey().empty()) {
     request_.set_retry_key(ComputeRetryKey(header_.principal(), GetIdempotencyKey()));
   }

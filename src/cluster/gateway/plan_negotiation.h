@@ -39,6 +39,11 @@ class PlanNegotiation {
 
   // As last sent, except for is_admitted and known_response_id.
   const wire::PlanRequest& GetRequest() const { return request_; }
+  // True for a PrefillCall, which creates no record.
+  bool IsPrefillOnly() const {
+    return request_.work_class() == wire::WORK_CLASS_SPECULATIVE ||
+           !request_.storing_node().empty();
+  }
   const std::string& GetPrincipal() const { return header_.principal(); }
   const std::string& GetIdempotencyKey() const { return header_.idempotency_key(); }
   // These three are durations from the request's last byte.

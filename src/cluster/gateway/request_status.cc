@@ -26,9 +26,8 @@ RequestStatus::RequestStatus(SessionContext& context, uint64_t request_number)
 
 void RequestStatus::RecordRequest(const PlanNegotiation& negotiation) {
   const wire::PlanRequest& request = negotiation.GetRequest();
-  summary_.set_kind(request.work_class() == wire::WORK_CLASS_SPECULATIVE
-                        ? wire::RequestSummary::KIND_SPECULATIVE
-                        : wire::RequestSummary::KIND_NEW);
+  summary_.set_kind(negotiation.IsPrefillOnly() ? wire::RequestSummary::KIND_SPECULATIVE
+                                                : wire::RequestSummary::KIND_NEW);
   summary_.set_prompt_token_count(request.prompt_token_count());
   summary_.set_deadline_us(negotiation.GetOnTimeLimit().count());
   summary_.set_principal(negotiation.GetPrincipal());

@@ -180,7 +180,7 @@ void ResponseStream::AdvanceAdmission(Admitting& state) {
     return RefuseAtDeadline();
   if (needs_key && state.awaits_lookup) return;
   if (!supervisor_->GetHeader()) return;
-  if (request.work_class() == wire::WORK_CLASS_SPECULATIVE || clients_.empty()) {
+  if (negotiation_->IsPrefillOnly() || clients_.empty()) {
     return EndStream(
         PrefillCompleted{request.prompt_token_count() / kBlockTokenCount * kBlockTokenCount});
   }
@@ -285,7 +285,8 @@ bool ResponseStream::IsNeededWithoutClients() const {
              -negotiation_->GetRemainingTime() <
                  std::max(negotiation_->GetDeadline(), context_.timing.outage_timeout);
     }
-    return negotiation_->GetRequest().work_class() > wire::WORK_CLASS_DEADLINE && HasJob() &&
+    return negotiation_->GetRequest().work_class() > wire::WORK_CLASS_DEADLINE &&
+           negotiation_->GetRequest().storing_node().empty() && HasJob() &&
            supervisor_->GetJob()->GetProgress().GetCompletedShare() > 0 &&
            negotiation_->GetRemainingTime() > Duration() && !context_.GetSelf().is_draining;
   }

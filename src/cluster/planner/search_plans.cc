@@ -109,6 +109,10 @@ class PlanSearch {
         load_weight_(load_weight) {}
 
   std::optional<RankedProposal> FindBestProposal() {
+    if (!request_.required_owner.empty()) {
+      owner_index_ = FindNodeIndex(group_nodes_, request_.required_owner);
+      if (!owner_index_ || !group_nodes_[*owner_index_].accepts_tasks) return std::nullopt;
+    }
     AddFreshStrategies();
     for (const ReusableContext& reusable : request_.reusable) AddReuseStrategies(reusable);
     std::vector<Candidate> candidates;
@@ -291,7 +295,8 @@ class PlanSearch {
     int unimproved_count = 0;
     for (const int task_count : ListTaskCounts(strategy.workload, strategy.nodes)) {
       if (best_rank && ++unimproved_count > kMaxUnimprovedTaskCounts) return;
-      for (const auto& order : ListNodeOrders(strategy.workload, strategy.nodes, task_count, {})) {
+      for (const auto& order :
+           ListNodeOrders(strategy.workload, strategy.nodes, task_count, owner_index_)) {
         std::optional<Layout> layout = BalanceWorkload(strategy.workload, strategy.nodes, order);
         if (!layout) continue;
         // Compression has no effect on one slice, so the lossless option provides that plan.
@@ -430,6 +435,7 @@ class PlanSearch {
   const SelectionStep* selection_step_;
   double limit_seconds_;
   double load_weight_;
+  std::optional<int> owner_index_;   // Of NewRequest::required_owner.
   int reusable_token_count_ = 0;     // The most of any strategy.
   std::deque<Strategy> strategies_;  // Candidates point into it.
 };

@@ -30,6 +30,26 @@ void ReserveInteractiveMemory(ClusterView& view) {
     node.memory_reserved_bytes += node.memory_budget_bytes / kInteractiveMemoryDivisor;
 }
 
+// A stored context is computed only while no other prefill runs, and only by nodes without a
+// session. With half of the nodes or fewer, its lossless last slice would take too much disk space.
+// Returns false if `request` must wait.
+bool RestrictToIdleNodes(const SessionContext& context, const RecentProposals& proposals,
+                         wire::PlanRequest& request) {
+  for (const RecentProposals::Entry& entry : proposals.GetEntries()) {
+    if (entry.prefill_end_time > context.GetTime()) return false;
+  }
+  int idle_count = 0;
+  int busy_count = 0;
+  for (const auto& [id, node] : context.view.nodes) {
+    if (!node.AcceptsTasks()) continue;
+    const bool is_idle = node.generating_session_count == 0;
+    if (!is_idle && id == request.storing_node()) return false;
+    if (!is_idle) request.add_excluded_nodes(id);
+    ++(is_idle ? idle_count : busy_count);
+  }
+  return idle_count > busy_count;
+}
+
 wire::PlanReply EncodeRefusal(const Refusal& refusal) {
   wire::PlanReply reply;
   wire::PlanReply::Refusal& encoded = *reply.mutable_refusal();
@@ -88,6 +108,11 @@ wire::PlanReply Scheduler::AnswerRequest(const RequestKey& key, wire::PlanReques
   fair_share_.NoteRequest(request.principal());
   const bool is_new = requests_.NotePlanRequest(key);
   if (request.is_admitted()) return ProposePlan(key, request);
+  if (!request.storing_node().empty()) {
+    const bool can_start =
+        !requests_.HasInterruptedStream() && RestrictToIdleNodes(context_, proposals_, request);
+    return can_start ? ProposePlan(key, request) : EncodeDeferral();
+  }
 
   const bool can_wait = request.work_class() > wire::WORK_CLASS_DEADLINE;
   if (is_new && !can_wait) arrival_rate_.RecordArrival(context_.GetTime());
@@ -157,7 +182,8 @@ Scheduler::Variants Scheduler::ListVariants(const ClusterView& view,
         .accuracy_floor = request.accuracy_floor(),
         .selection_step = variant.selection_step(),
         .is_urgent = request.is_admitted(),
-        .document_ranges = DecodeRanges(variant.document_ranges())});
+        .document_ranges = DecodeRanges(variant.document_ranges()),
+        .required_owner = request.storing_node()});
     for (const SpanDirectory::Match& match :
          variants.matches.emplace_back(FindMatches(view, variant))) {
       new_request.reusable.push_back({match.plan, match.holdings.ListHoldings()});
@@ -227,7 +253,7 @@ wire::PlanReply Scheduler::ReviewRefusal(const RequestKey& key, const Variants& 
     return is_impaired ? EncodeBusyRefusal("a machine or its link is slow or down")
                        : EncodeRefusal(refusal);
   }
-  if (code != ErrorCode::kBusy) return EncodeRefusal(refusal);
+  if (code != ErrorCode::kBusy || !request.storing_node().empty()) return EncodeRefusal(refusal);
   if (request.work_class() > wire::WORK_CLASS_DEADLINE || request.is_admitted()) {
     for (auto& [id, node] : view.nodes) {
       node.generating_session_count = 0;

@@ -69,12 +69,25 @@ std::vector<wire::SpanIdentity> SpanFiles::OfferUsableSpans(const std::string& r
 
 void SpanFiles::EraseUses(const std::function<bool(const wire::SpanFileUse&)>& is_erased) {
   for (const std::string& name : use_index_.FindNames(is_erased)) {
-    File& file = files_.at(name);
-    if (!is_erased(file.metadata.last_use())) continue;
-    file.is_erased = true;
-    cache_.UnlistFile(name);
-    if (!FindHandle(name)) EraseFile(name);
+    if (is_erased(files_.at(name).metadata.last_use())) MarkAsErased(name);
   }
+}
+
+void SpanFiles::MarkAsErased(const std::string& name) {
+  files_.at(name).is_erased = true;
+  cache_.UnlistFile(name);
+  if (!FindHandle(name)) EraseFile(name);
+}
+
+void SpanFiles::ReplaceUse(const std::string& name, wire::SpanFileUse use) {
+  File& file = files_.at(name);
+  file.renewal_time = context_.GetTime();
+  GetByteCounter(file) -= file.metadata.byte_count();
+  use_index_.RemoveName(GetIndexedUse(file.metadata), name);
+  *file.metadata.mutable_last_use() = use;
+  GetByteCounter(file) += file.metadata.byte_count();
+  use_index_.AddName(GetIndexedUse(file.metadata), name);
+  context_.core.outbox.span_file_commands.emplace_back(RenewSpanFile{name, std::move(use)});
 }
 
 void SpanFiles::EraseCorruptFiles(const std::string& first_block_key) {
@@ -87,7 +100,7 @@ void SpanFiles::EraseCorruptFiles(const std::string& first_block_key) {
 void SpanFiles::AddFile(const std::string& name, const File& file) {
   const auto [entry, is_new] = files_.try_emplace(name, file);
   if (!is_new) return;
-  byte_count_ += entry->second.metadata.byte_count();
+  GetByteCounter(entry->second) += entry->second.metadata.byte_count();
   use_index_.AddName(GetIndexedUse(entry->second.metadata), name);
 }
 
@@ -95,14 +108,15 @@ void SpanFiles::EraseFile(const std::string& name) {
   // `name` can be the entry's own key.
   const auto entry = files_.extract(name);
   if (!entry) return;
-  byte_count_ -= entry.mapped().metadata.byte_count();
+  GetByteCounter(entry.mapped()) -= entry.mapped().metadata.byte_count();
   use_index_.RemoveName(GetIndexedUse(entry.mapped().metadata), entry.key());
   cache_.UnlistFile(entry.key());
   context_.core.outbox.span_file_commands.emplace_back(EraseSpanFile{entry.key()});
 }
 
-// These files are listed to the scheduler only once a live response keeps them, so no new request
-// finds a document whose deletion this node has yet to learn.
+// These files are listed to the scheduler only once a live response keeps them or their stored
+// context is selected, so no new request finds a document whose deletion this node has yet to
+// learn.
 void SpanFiles::HandleFoundFiles(const SpanFilesFound& found) {
   has_disk_ = true;
   for (const wire::SpanFileMetadata& metadata : found.files) {
@@ -121,6 +135,7 @@ void SpanFiles::HandleWriteResult(const SpanFileWritten& written) {
     if (written.status.error().code == ErrorCode::kDataCorrupt && files_.contains(written.name))
       cache_.EraseCorruptSpans(files_.at(written.name).metadata.first_block_key());
     EraseFile(written.name);
+    unwritten_contexts_.clear();
     const size_t file_count = files_.size();
     EvictFiles(byte_count_ / 4 * 3);
     if (files_.size() == file_count) {
@@ -135,6 +150,7 @@ void SpanFiles::HandleWriteResult(const SpanFileWritten& written) {
 void SpanFiles::HandleTick() {
   if (context_.GetTime() < next_review_time_) return;
   next_review_time_ = context_.GetTime() + context_.timing.progress_interval;
+  ReviewUnwrittenContexts();
   std::erase_if(handles_, [](const auto& entry) { return entry.second.expired(); });
   RenewOrExpireFiles();
   StartNextWrite();
@@ -156,6 +172,7 @@ void SpanFiles::RenewOrExpireFiles() {
   kept_byte_count_ = 0;
   for (auto next = files_.begin(); next != files_.end();) {
     auto& [name, file] = *next++;
+    if (file.IsInStoredContext() && !file.is_erased) continue;
     const Handle handle = FindHandle(name);
     if (!handle) {
       if (file.is_erased || now - file.last_use_time > lifetime) EraseFile(name);
@@ -168,12 +185,7 @@ void SpanFiles::RenewOrExpireFiles() {
         now - file.renewal_time < lifetime / kRenewalCountPerLifetime) {
       continue;
     }
-    file.renewal_time = now;
-    use_index_.RemoveName(GetIndexedUse(file.metadata), name);
-    *file.metadata.mutable_last_use() = BuildUse(handle->origin);
-    use_index_.AddName(GetIndexedUse(file.metadata), name);
-    context_.core.outbox.span_file_commands.emplace_back(
-        RenewSpanFile{name, file.metadata.last_use()});
+    ReplaceUse(name, BuildUse(handle->origin));
   }
 }
 
@@ -181,7 +193,8 @@ bool SpanFiles::EvictFiles(int64_t limit_bytes) {
   if (byte_count_ <= limit_bytes) return true;
   std::set<std::pair<Instant, std::string>> unused_files;
   for (const auto& [name, file] : files_) {
-    if (!FindHandle(name)) unused_files.emplace(file.last_use_time, name);
+    if (!file.IsInStoredContext() && !FindHandle(name))
+      unused_files.emplace(file.last_use_time, name);
   }
   for (const auto& [time, name] : unused_files) {
     EraseFile(name);
@@ -206,10 +219,18 @@ void SpanFiles::StartNextWrite() {
     }
   }
   const int64_t limit_bytes = kDiskLimitPerMemoryBudget * context_.GetSelf().memory_budget_bytes;
-  is_at_limit_ = span && !EvictFiles(limit_bytes - span->complete_byte_count);
+  // The shell keeps stored contexts within a limit of their own.
+  const ContextReferences references =
+      span ? ListUnwrittenContexts(ComputeSpanName(request->identity)) : ContextReferences();
+  is_at_limit_ = span && references.empty() && !EvictFiles(limit_bytes - span->complete_byte_count);
   if (!span || is_at_limit_) return;
 
   WriteSpanFile write = BuildWrite(*request, *span);
+  if (!references.empty()) {
+    wire::SpanFileUse& use = *write.metadata.mutable_last_use();
+    use = BuildUse(unwritten_contexts_.at(references.front().key()).front()->origin);
+    use.mutable_stored_contexts()->Add(references.begin(), references.end());
+  }
   AddFile(write.name, {write.metadata, now, now, span->is_erased});
   written_byte_count_ += write.metadata.byte_count();
   unsynced_name_ = write.name;

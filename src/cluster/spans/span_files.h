@@ -9,12 +9,14 @@
 #include <vector>
 
 #include "cluster/spans/span_cache.h"
+#include "cluster/stored_context.h"
 
 namespace seqsplit {
 
 // The index of the spans on this node's disk. It decides what is written and erased; SpanExchange
 // reads the files. They are a cache: a span whose file is lost is recomputed. A file that no handle
-// keeps expires as a cached span does. See journal/spans-on-disk.md.
+// keeps expires as a cached span does, unless it is in a stored context. See
+// journal/spans-on-disk.md.
 class SpanFiles {
  public:
   struct Request {
@@ -54,11 +56,20 @@ class SpanFiles {
   void EraseCorruptFiles(const std::string& first_block_key);
   void EraseFile(const std::string& name);
 
+  // Makes the files of `handles`, whose spans are complete in the cache, the stored context `key`.
+  // It stays incomplete if a span is evicted before its write, or if that fails.
+  void StoreContext(const std::string& key, std::vector<Handle> handles);
+  // See SelectStoredContextsCall.
+  void SelectStoredContexts(const std::set<std::string>& keys);
+  StoredContextsListed ListStoredContexts() const;
+
   void HandleFoundFiles(const SpanFilesFound& found);
   void HandleWriteResult(const SpanFileWritten& written);
   void HandleTick();
 
+  // The first excludes the second.
   int64_t CountBytes() const { return byte_count_; }
+  int64_t CountStoredContextBytes() const { return stored_context_byte_count_; }
   int64_t CountWrittenBytes() const { return written_byte_count_; }
 
  private:
@@ -67,8 +78,21 @@ class SpanFiles {
     Instant last_use_time;
     Instant renewal_time;    // Of `metadata.last_use`.
     bool is_erased = false;  // As in CachedSpan.
-  };
 
+    bool IsInStoredContext() const { return !metadata.last_use().stored_contexts().empty(); }
+  };
+  using ContextReferences = std::vector<wire::StoredContextReference>;
+
+  int64_t& GetByteCounter(const File& file) {
+    return file.IsInStoredContext() ? stored_context_byte_count_ : byte_count_;
+  }
+  void ReplaceUse(const std::string& name, wire::SpanFileUse use);
+  // The file is erased at once, or with its last handle.
+  void MarkAsErased(const std::string& name);
+  // Returns the unwritten contexts that have the span `name`.
+  ContextReferences ListUnwrittenContexts(const std::string& name) const;
+  // Adds existing files to the unwritten contexts, and drops those that wait for no write.
+  void ReviewUnwrittenContexts();
   void AddFile(const std::string& name, const File& file);
   Handle FindHandle(const std::string& name) const;
   wire::SpanFileUse BuildUse(const SpanOrigin& origin) const;
@@ -89,7 +113,9 @@ class SpanFiles {
   std::optional<std::string> unsynced_name_;  // Of the file that is being written.
   // The write holds its chunks, so the cache must count them even if no session does any more.
   SpanPin write_source_;
+  std::map<std::string, std::vector<Handle>> unwritten_contexts_;  // By key.
   int64_t byte_count_ = 0;
+  int64_t stored_context_byte_count_ = 0;
   int64_t kept_byte_count_ = 0;  // Of the files with a handle, as of the latest review.
   int64_t written_byte_count_ = 0;
   Instant next_review_time_ = Instant::min();

@@ -107,6 +107,27 @@ TEST_F(SpanFilesTest, KeepsAFileOfADeletedDocumentUntilItsLastHandle) {
   EXPECT_THAT(TakeNames<EraseSpanFile>(), ElementsAre(alice_->name));
 }
 
+TEST_F(SpanFilesTest, KeepsAFileUntilItsLastStoredContextIsDeselected) {
+  files_.HandleFoundFiles({});
+  files_.StoreContext("first", {SaveSpan(alice_)});
+  AdvanceTime(1s);
+  // The span `bob_` is incomplete, so it gets no file.
+  files_.StoreContext("second", {files_.KeepSpan(alice_->identity, 64, alice_->origin),
+                                 files_.KeepSpan(bob_->identity, 64, bob_->origin)});
+  AdvanceTime(1s);
+  AdvanceTime(48h);
+  const StoredContextsListed listed = files_.ListStoredContexts();
+  EXPECT_FALSE(listed.is_writing);
+  EXPECT_TRUE(listed.contexts.at("first").is_complete);
+  EXPECT_FALSE(listed.contexts.at("second").is_complete);
+  EXPECT_EQ(files_.CountBytes(), 0);
+  files_.SelectStoredContexts({"second"});
+  EXPECT_TRUE(files_.Contains(alice_->name));
+  files_.SelectStoredContexts({});
+  EXPECT_THAT(TakeNames<EraseSpanFile>(), ElementsAre(alice_->name));
+  EXPECT_EQ(files_.CountStoredContextBytes(), 0);
+}
+
 TEST_F(SpanFilesTest, WritesOnlyTheBlocksThatTheResponseUses) {
   files_.HandleFoundFiles({});
   const wire::ResponseHeader header = MakeHeader(256, 256);

@@ -167,6 +167,12 @@ void Worker::HandleSpanFileEvent(const SpanFileEvent& event) {
              event);
 }
 
+void Worker::HandleSelectStoredContextsCall(CallId call_id, const SelectStoredContextsCall& call) {
+  if (call.keys) files_.SelectStoredContexts(*call.keys);
+  cache_.PublishChanges();
+  context_.core.outbox.client_events.emplace_back(call_id, files_.ListStoredContexts());
+}
+
 void Worker::MaintainStandbys() {
   std::vector<OwnedSession> sessions;
   for (auto& [key, job] : jobs_) {

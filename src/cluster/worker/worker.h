@@ -30,6 +30,7 @@ class Worker {
   void HandleConnectionReset(const NodeId& peer);
   void HandleTick();
   void HandlePauseFlexCall(CallId call_id);
+  void HandleSelectStoredContextsCall(CallId call_id, const SelectStoredContextsCall& call);
   void CloseCall(CallId call_id) { pause_call_ids_.erase(call_id); }
 
   // Stops the jobs of deleted records and purged principals. Erases their spans, and those of the

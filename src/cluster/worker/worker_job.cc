@@ -246,6 +246,7 @@ void WorkerJob::HandleTaskEnd(const TaskEnded& event) {
   task.has_ended = true;
   if (event.status && task.placed.generates() && last_token_) {
     cache_.PublishChanges();
+    StoreContextIfRequested();
     standbys_.SendEnd();
     AppendToken(*last_token_);
   }

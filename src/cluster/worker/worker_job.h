@@ -134,6 +134,7 @@ class WorkerJob {
   bool IsSessionWorthSaving() const;
   bool IsMemoryContended() const;
   void KeepSessionFiles();
+  void StoreContextIfRequested();
   void RestoreMissingSpan();
   MemoryRole GetPrefillRole() const;
   MemoryRole GetSessionSpanRole(int span_index) const;

@@ -87,6 +87,24 @@ void WorkerJob::RestoreMissingSpan() {
   }
 }
 
+// The files have only the text of a filed document. So they name no document key, and only the
+// erasure of a context tag erases them, not the deletion of a conversation about that document.
+void WorkerJob::StoreContextIfRequested() {
+  const std::string key = FindStoredContextKey(header_->context_tags());
+  if (key.empty() || gateway_ != context_.view.self) return;
+  const SpanOrigin origin{
+      .response_id = key,
+      .first_block_key = origin_.first_block_key,
+      .plan = origin_.plan,
+      .principal = origin_.principal,
+      .prefix_keys = {header_->context_tags().begin(), header_->context_tags().end()}};
+  std::vector<SpanFiles::Handle> handles;
+  handles.reserve(session_.spans.size());
+  for (const SessionSpans::Span& span : session_.spans)
+    handles.push_back(files_.KeepSpan(span.identity, span.usable_end, origin));
+  files_.StoreContext(key, std::move(handles));
+}
+
 void WorkerJob::KeepSessionFiles() {
   session_.is_saved |= !session_.is_temporary && IsMemoryContended();
   // The decision is repeated only when the answer has grown by an eighth.

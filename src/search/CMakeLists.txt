@@ -1,0 +1,1 @@
+seqsplit_add_module(search DEPENDS seqsplit_library seqsplit_selection seqsplit_store)

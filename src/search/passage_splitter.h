@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "tokenizer/chat.h"
+
+namespace seqsplit {
+
+// Returns the units of search, in order: runs of whole sentences with about 450 bytes of text.
+// Every word of `text` is in exactly one, and none continues after a page break.
+std::vector<ByteRange> SplitIntoPassages(std::string_view text);
+
+}  // namespace seqsplit

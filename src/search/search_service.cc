@@ -1,0 +1,193 @@
+#include "search/search_service.h"
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+
+#include "search/library_index.h"
+#include "search/search_terms.h"
+#include "search/term_ranking.h"
+#include "selection/selector.h"
+
+namespace seqsplit {
+namespace {
+
+// The encoder takes about 14 ms of one core for each; see journal/library-search.md.
+constexpr size_t kMinCandidateCount = 32;
+// Up to this many passages in all, those without a term of the query are candidates too.
+constexpr size_t kMaxExhaustivePassageCount = 160;
+// The weights of a logistic score, fitted on half of the contracts in that journal entry.
+constexpr double kTermWeight = 11.5;
+constexpr double kCosineWeight = 54;
+constexpr double kScoreBias = -46.2;
+constexpr size_t kMaxTermCount = 64;
+constexpr std::chrono::milliseconds kIndexPollInterval(20);
+constexpr size_t kMaxReadThreadCount = 8;
+constexpr size_t kMaxConcurrentTextBytes = size_t{4} << 20;
+
+Result<std::vector<std::string>> ListDistinctTerms(std::span<const std::string> texts) {
+  std::vector<std::string> distinct_terms;
+  for (const std::string& text : texts) {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::vector<std::string> terms, ListSearchTerms(text));
+    for (std::string& term : terms) {
+      if (distinct_terms.size() < kMaxTermCount && std::ranges::count(distinct_terms, term) == 0)
+        distinct_terms.push_back(std::move(term));
+    }
+  }
+  return distinct_terms;
+}
+
+void AddUnmatchedPassages(std::span<const std::shared_ptr<const IndexedFile>> files,
+                          std::vector<TermMatch>& matches) {
+  std::set<std::pair<size_t, size_t>> matched;
+  for (const TermMatch& match : matches) matched.emplace(match.file_index, match.passage_index);
+  for (size_t file_index = 0; file_index < files.size(); ++file_index) {
+    for (size_t index = 0; index < files[file_index]->passages.size(); ++index) {
+      if (!matched.contains({file_index, index})) matches.push_back({file_index, index});
+    }
+  }
+}
+
+Result<std::vector<TermMatch>> ListCandidates(
+    std::span<const std::shared_ptr<const IndexedFile>> files, const SearchQuery& query,
+    bool uses_encoder) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto terms, ListDistinctTerms(query.texts));
+  if (!uses_encoder) return RankByTerms(files, terms, query.max_hit_count);
+  size_t passage_count = 0;
+  for (const auto& file : files) passage_count += file->passages.size();
+  if (passage_count > kMaxExhaustivePassageCount)
+    return RankByTerms(files, terms, std::max(query.max_hit_count, kMinCandidateCount));
+  SEQSPLIT_ASSIGN_OR_RETURN(auto matches, RankByTerms(files, terms, passage_count));
+  AddUnmatchedPassages(files, matches);
+  return matches;
+}
+
+// The second stage. A hit's new score depends on no other hit.
+void RerankHits(Selector& selector, const SearchQuery& query, std::vector<SearchHit>& hits) {
+  std::vector<std::string> passages(hits.size());
+  std::ranges::transform(hits, passages.begin(), &SearchHit::text);
+  auto pending_queries =
+      std::async(std::launch::async, [&] { return selector.EmbedQueryTexts(query.texts); });
+  const PassageEmbeddings embeddings = selector.EmbedPassageTexts(passages);
+  const std::vector<QueryEmbedding> queries = pending_queries.get();
+  for (size_t index = 0; index < hits.size(); ++index) {
+    float cosine = -1;
+    for (const QueryEmbedding& embedding : queries)
+      cosine =
+          std::max(cosine, ComputeDotProduct(embedding.direction, embeddings[index]->direction));
+    const double logit = kScoreBias + kTermWeight * hits[index].score + kCosineWeight * cosine;
+    hits[index].score = 1 / (1 + std::exp(-logit));
+  }
+  std::ranges::stable_sort(hits, std::greater(), &SearchHit::score);
+}
+
+}  // namespace
+
+SearchService::SearchService(std::shared_ptr<LibraryReader> library, int64_t max_index_bytes)
+    : library_(std::move(library)),
+      index_(std::make_unique<LibraryIndex>(*library_, max_index_bytes)) {}
+
+SearchService::~SearchService() = default;
+
+void SearchService::SetIndexingPaused(bool is_paused) { index_->SetPaused(is_paused); }
+
+int64_t SearchService::GetIndexBytes() const { return index_->GetByteCount(); }
+
+bool SearchService::IsIndexFull() const { return index_->IsFull(); }
+
+Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Selector* selector) {
+  SearchResult result;
+  FileList files;
+  for (const std::string& matter_id : query.matter_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library_->ListFiles(matter_id));
+    result.has_unreachable_files |= !table->is_complete;
+    for (const auto& [id, file] : table->files) {
+      if (file->text_byte_count > 0 && (!query.includes_file || query.includes_file(*file)))
+        files.push_back(file);
+    }
+  }
+  // A file of several matters counts for the first.
+  std::ranges::stable_sort(files, {}, &FileInfo::id);
+  files.erase(std::ranges::unique(files, {}, &FileInfo::id).begin(), files.end());
+  SEQSPLIT_RETURN_IF_ERROR(WaitForIndex(files, query.index_timeout));
+
+  search_slots_.acquire();
+  const std::shared_ptr<void> slot(nullptr, [this](void*) { search_slots_.release(); });
+  FileList searched_files;
+  std::vector<std::shared_ptr<const IndexedFile>> indexed_files;
+  for (auto& file : files) {
+    std::shared_ptr<const IndexedFile> indexed = index_->FindFile(*file);
+    if (!indexed) continue;
+    indexed_files.push_back(std::move(indexed));
+    searched_files.push_back(std::move(file));
+  }
+  result.unindexed_file_count = files.size() - searched_files.size();
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto matches,
+                            ListCandidates(indexed_files, query, selector != nullptr));
+  for (const TermMatch& match : matches) {
+    const IndexedPassage& passage = indexed_files[match.file_index]->passages[match.passage_index];
+    result.hits.push_back(
+        {searched_files[match.file_index], passage.begin, passage.end, match.score});
+  }
+  ReadPassages(result);
+  if (selector != nullptr && !result.hits.empty()) RerankHits(*selector, query, result.hits);
+  std::erase_if(result.hits, [&](const SearchHit& hit) { return hit.score < query.min_score; });
+  result.hits.resize(std::min(result.hits.size(), query.max_hit_count));
+  return result;
+}
+
+Status SearchService::WaitForIndex(FileList& files, std::chrono::milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::shared_ptr<void> priority;
+  while (true) {
+    std::set<std::string> matter_ids;
+    for (const auto& file : files) {
+      if (!matter_ids.contains(file->owner_id) && !index_->FindFile(*file))
+        matter_ids.insert(file->owner_id);
+    }
+    if (matter_ids.empty() || index_->IsFull() || std::chrono::steady_clock::now() >= deadline)
+      return {};
+    if (priority.use_count() == 0) priority = index_->PrioritizeMatters(matter_ids);
+    std::this_thread::sleep_for(kIndexPollInterval);
+    for (const std::string& matter_id : matter_ids) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library_->ListFiles(matter_id));
+      std::erase_if(files, [&](const auto& file) {
+        return table->is_complete && file->owner_id == matter_id &&
+               !table->files.contains(file->id);
+      });
+    }
+  }
+}
+
+void SearchService::ReadPassages(SearchResult& result) {
+  FileList files;
+  size_t max_text_bytes = 1;
+  for (const SearchHit& hit : result.hits) {
+    if (std::ranges::count(files, hit.file) == 0) files.push_back(hit.file);
+    max_text_bytes = std::max(max_text_bytes, hit.file->text_byte_count);
+  }
+  std::atomic<size_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
+  const auto read_files = [&] {
+    for (size_t index = next_index++; index < files.size(); index = next_index++) {
+      const Result<FileText> text = library_->ReadText(*files[index]);
+      if (!text && text.error().code != ErrorCode::kNotFound) has_failed = true;
+      for (SearchHit& hit : result.hits) {
+        if (hit.file != files[index] || !text || hit.end > text->text.size()) continue;
+        hit.text = text->text.substr(hit.begin, hit.end - hit.begin);
+        for (const TypedRange& range : text->ranges)
+          hit.page_number += range.type == TextRangeType::kPage && range.begin <= hit.begin;
+      }
+    }
+  };
+  std::vector<std::future<void>> threads;
+  while (threads.size() + 1 <
+         std::min({files.size(), kMaxReadThreadCount, kMaxConcurrentTextBytes / max_text_bytes}))
+    threads.push_back(std::async(std::launch::async, read_files));
+  read_files();
+  for (std::future<void>& thread : threads) thread.get();
+  result.has_unreachable_files |= has_failed;
+  std::erase_if(result.hits, [](const SearchHit& hit) { return hit.text.empty(); });
+}
+
+}  // namespace seqsplit

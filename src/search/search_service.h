@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <semaphore>
+#include <string>
+#include <vector>
+
+#include "library/library_reader.h"
+
+namespace seqsplit {
+
+class LibraryIndex;
+class Selector;
+
+struct SearchQuery {
+  std::vector<std::string> matter_ids;  // The caller has checked the access to each.
+  std::vector<std::string> texts;       // Alternative wordings, at least one.
+  size_t max_hit_count = 10;
+  double min_score = 0;
+  std::function<bool(const FileInfo&)> includes_file;  // Optional.
+  // How long the search waits for files that are not indexed yet.
+  std::chrono::milliseconds index_timeout = std::chrono::seconds(5);
+};
+
+struct SearchHit {
+  std::shared_ptr<const FileInfo> file;
+  size_t begin = 0;  // `text` is the bytes [begin, end) of the file's text.
+  size_t end = 0;
+  double score = 0;  // From 0 to 1.
+  int page_number = 0;
+  std::string text;
+};
+
+struct SearchResult {
+  std::vector<SearchHit> hits;      // The best first.
+  size_t unindexed_file_count = 0;  // These files were not searched.
+  bool has_unreachable_files = false;
+
+  bool IsComplete() const { return unindexed_file_count == 0 && !has_unreachable_files; }
+};
+
+// Finds passages in the files of matters. A complete result depends only on the query, the searched
+// files and the encoder. Thread-safe. See docs/internals/search.md.
+class SearchService {
+ public:
+  SearchService(std::shared_ptr<LibraryReader> library, int64_t max_index_bytes);
+  ~SearchService();
+
+  // Blocks. If `selector` is null, passages are ranked by their terms alone.
+  Result<SearchResult> SearchMatters(const SearchQuery& query, Selector* selector);
+
+  // These three are as in LibraryIndex.
+  void SetIndexingPaused(bool is_paused);
+  int64_t GetIndexBytes() const;
+  bool IsIndexFull() const;
+
+ private:
+  using FileList = std::vector<std::shared_ptr<const FileInfo>>;
+
+  // Removes those of `files` that are deleted during the wait.
+  Status WaitForIndex(FileList& files, std::chrono::milliseconds timeout);
+  // Sets the text and the page of each hit, and removes those whose file cannot be read.
+  void ReadPassages(SearchResult& result);
+
+  std::shared_ptr<LibraryReader> library_;
+  std::unique_ptr<LibraryIndex> index_;
+  // Bounds the memory of scores and texts.
+  std::counting_semaphore<> search_slots_{3};
+};
+
+}  // namespace seqsplit

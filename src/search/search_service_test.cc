@@ -1,0 +1,96 @@
+#include "search/search_service.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "search/passage_splitter.h"
+#include "search/search_terms.h"
+#include "search/test_library.h"
+#include "selection/test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+TEST(SearchTermsTest, FoldsAndStemsWordsAndSplitsUnspacedScripts) {
+  EXPECT_THAT(ListSearchTerms("The \"Café's\" LEASES of $1,200: x租金y").value(),
+              ElementsAre("cafe", "s", "leas", "1", "200", "x", "租", "金", "y"));
+}
+
+TEST(PassageSplitterTest, CoversEveryWordOnceWithinPages) {
+  const std::string text = "\f \f" + BuildLeaseText() + std::string(3000, 'x') + "\f";
+  size_t end = 0;
+  for (const ByteRange passage : SplitIntoPassages(text)) {
+    EXPECT_EQ(text.find_first_not_of(" \n\f", end), passage.begin);
+    EXPECT_GE(text.find('\f', passage.begin), passage.end);
+    EXPECT_LT(passage.end - passage.begin, 700);
+    end = passage.end;
+  }
+  EXPECT_EQ(end, text.size() - 1);
+}
+
+class SearchServiceTest : public testing::Test {
+ protected:
+  SearchResult SearchMatter(const std::string& text, std::chrono::milliseconds timeout = 60s) {
+    return service_
+        ->SearchMatters({.matter_ids = {"m"}, .texts = {text}, .index_timeout = timeout}, nullptr)
+        .value();
+  }
+
+  std::vector<std::pair<std::string, double>> ListScores(const std::string& text) {
+    std::vector<std::pair<std::string, double>> scores;
+    for (const SearchHit& hit : SearchMatter(text).hits) scores.emplace_back(hit.text, hit.score);
+    return scores;
+  }
+
+  std::shared_ptr<TestLibrary> library_ = std::make_shared<TestLibrary>();
+  std::optional<SearchService> service_{std::in_place, library_, 1 << 30};
+};
+
+TEST_F(SearchServiceTest, PrefersTheClauseOfTheFileThatNamesTheParty) {
+  for (const char* name : {"Alder", "Birch", "Cedar"})
+    library_->AddFile("m", name, BuildLeaseText(name));
+  const SearchHit hit = SearchMatter("Birch fire insurance").hits.at(0);
+  EXPECT_EQ(hit.file->name, "Birch");
+  EXPECT_EQ(hit.page_number, 2);
+  EXPECT_THAT(hit.text, testing::HasSubstr("shall carry fire insurance"));
+}
+
+TEST_F(SearchServiceTest, ScoresDependNeitherOnOtherMattersNorOnErasedFiles) {
+  library_->AddFile("m", "lease", BuildLeaseText());
+  const auto expected = ListScores("deposit zeppelin");
+  ASSERT_FALSE(expected.empty());
+  library_->AddFile("other", "secret", "The zeppelin needs a deposit.");
+  library_->AddFile("m", "erased", "One zeppelin.");
+  EXPECT_NE(ListScores("deposit zeppelin"), expected);
+  library_->DeleteFile("m", "erased");
+  EXPECT_EQ(ListScores("deposit zeppelin"), expected);
+}
+
+TEST_F(SearchServiceTest, ReportsUnreadableFilesAndIndexesThemLaterWhilePaused) {
+  service_->SetIndexingPaused(true);
+  library_->SetReadable(false);
+  library_->AddFile("m", "lease", "The rent is due.");
+  EXPECT_EQ(SearchMatter("rent", 50ms).unindexed_file_count, 1);
+  library_->SetReadable(true);
+  EXPECT_EQ(SearchMatter("rent").hits.size(), 1);
+  library_->SetReadable(false);
+  EXPECT_FALSE(SearchMatter("rent").IsComplete());
+}
+
+TEST_F(SearchServiceTest, StopsAtItsMemoryLimitAndContinuesAfterAnErasure) {
+  service_.emplace(library_, 1);
+  library_->AddFile("m", "first", "The rent is due.");
+  while (!SearchMatter("rent").IsComplete()) std::this_thread::yield();
+  library_->AddFile("m", "second", "The rent has risen.");
+  EXPECT_EQ(SearchMatter("rent").unindexed_file_count, 1);
+  library_->DeleteFile("m", "first");
+  while (!SearchMatter("rent").IsComplete()) std::this_thread::yield();
+  EXPECT_EQ(SearchMatter("rent").hits.at(0).file->id, "second");
+}
+
+}  // namespace
+}  // namespace seqsplit

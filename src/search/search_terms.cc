@@ -1,0 +1,94 @@
+#include "search/search_terms.h"
+
+#include <sqlite3.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+// As Porter's stemmer returns them, in ascending order.
+constexpr auto kFunctionWords = std::to_array<std::string_view>(
+    {"a",   "an",  "and",  "ani",   "ar",    "as",   "at",  "be",    "by",    "do",
+     "doe", "for", "from", "ha",    "have",  "how",  "if",  "in",    "is",    "it",
+     "of",  "on",  "or",   "shall", "such",  "that", "the", "their", "there", "thi",
+     "to",  "wa",  "were", "what",  "which", "who",  "with"});
+static_assert(std::ranges::is_sorted(kFunctionWords));
+
+// Thai, Lao, kana and the unified ideographs.
+bool IsUnspacedScript(int32_t code_point) {
+  return (code_point >= 0xE00 && code_point <= 0xEFF) ||
+         (code_point >= 0x3040 && code_point <= 0x9FFF);
+}
+
+int AppendTerms(void* context, int /*flags*/, const char* bytes, int byte_count, int /*begin*/,
+                int /*end*/) {
+  auto& terms = *static_cast<std::vector<std::string>*>(context);
+  std::string_view token(bytes, byte_count);
+  if (std::ranges::binary_search(kFunctionWords, token)) return SQLITE_OK;
+  for (size_t offset = 0; offset < token.size();) {
+    const Character character = DecodeCharacter(token.substr(offset));
+    if (!IsUnspacedScript(character.code_point)) {
+      offset += character.byte_count;
+      continue;
+    }
+    if (offset > 0) terms.emplace_back(token.substr(0, offset));
+    terms.emplace_back(token.substr(offset, character.byte_count));
+    token.remove_prefix(offset + character.byte_count);
+    offset = 0;
+  }
+  if (!token.empty()) terms.emplace_back(token);
+  return SQLITE_OK;
+}
+
+// FTS5's tokenizer "porter unicode61". Not thread-safe.
+class StemmingTokenizer {
+ public:
+  StemmingTokenizer() {
+    sqlite3* connection = nullptr;
+    sqlite3_open(":memory:", &connection);
+    connection_.reset(connection);
+    fts5_api* api = nullptr;
+    sqlite3_stmt* statement = nullptr;
+    if (sqlite3_prepare_v2(connection, "SELECT fts5(?)", -1, &statement, nullptr) != SQLITE_OK)
+      return;
+    sqlite3_bind_pointer(statement, 1, static_cast<void*>(&api), "fts5_api_ptr", nullptr);
+    sqlite3_step(statement);
+    sqlite3_finalize(statement);
+    void* context = nullptr;
+    if (api == nullptr || api->xFindTokenizer(api, "porter", &context, &functions_) != SQLITE_OK)
+      return;
+    std::array arguments = {"unicode61", "remove_diacritics", "2"};
+    Fts5Tokenizer* tokenizer = nullptr;
+    functions_.xCreate(context, arguments.data(), arguments.size(), &tokenizer);
+    tokenizer_ = {tokenizer, functions_.xDelete};
+  }
+
+  Result<std::vector<std::string>> ListTerms(std::string_view text) {
+    std::vector<std::string> terms;
+    if (!tokenizer_ ||
+        functions_.xTokenize(tokenizer_.get(), &terms, FTS5_TOKENIZE_DOCUMENT, text.data(),
+                             static_cast<int>(text.size()), AppendTerms) != SQLITE_OK) {
+      return MakeError(ErrorCode::kInternal, "SQLite's FTS5 tokenizer is missing or has failed");
+    }
+    return terms;
+  }
+
+ private:
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close};
+  fts5_tokenizer functions_{};
+  std::unique_ptr<Fts5Tokenizer, void (*)(Fts5Tokenizer*)> tokenizer_{nullptr, nullptr};
+};
+
+}  // namespace
+
+Result<std::vector<std::string>> ListSearchTerms(std::string_view text) {
+  thread_local StemmingTokenizer tokenizer;
+  return tokenizer.ListTerms(text);
+}
+
+}  // namespace seqsplit

@@ -7,8 +7,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/child_process.h"
+#include "documents/page_image_json.h"
 
 namespace seqsplit {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Document, text, warnings)
+
 namespace {
 
 constexpr std::chrono::milliseconds kStopPollInterval(10);
@@ -43,19 +47,16 @@ Result<std::string> ReadOutput(const ChildProcess& converter, const ConversionOp
                    std::chrono::duration<double>(timeout).count());
 }
 
-// The output is {"text", "warnings"} or {"code", "message"}; see converter/main.cc. The converter
+// The output is a `Value` or {"code", "message"}; see converter/main.cc. The converter
 // prints an error even if its parser crashes, so the file is never the cause of any other output.
-Result<Document> ParseOutput(std::string_view output, const std::filesystem::path& path,
-                             int status) {
+template <typename Value>
+Result<Value> ParseOutput(std::string_view output, const std::filesystem::path& path, int status) {
   try {
     const nlohmann::json result = nlohmann::json::parse(output);
     if (result.contains("code")) {
       return MakeError(result["code"], "{}", result.at("message").get<std::string>());
     }
-    Document document;
-    result.at("text").get_to(document.text);
-    result.at("warnings").get_to(document.warnings);
-    return document;
+    return result.get<Value>();
   } catch (const nlohmann::json::exception&) {
     return MakeError(ErrorCode::kIoFailure,
                      "The document converter {} ended with {} {} and no result. Run it in a "
@@ -65,9 +66,9 @@ Result<Document> ParseOutput(std::string_view output, const std::filesystem::pat
   }
 }
 
-}  // namespace
-
-Result<Document> ConvertDocument(std::string_view bytes, const ConversionOptions& options) {
+template <typename Value>
+Result<Value> RunConverter(std::vector<std::string> arguments, std::string_view bytes,
+                           const ConversionOptions& options) {
   if (bytes.size() > kMaxDocumentBytes) {
     return MakeError(ErrorCode::kLimitExceeded, "The file has {} bytes; the limit is {} MiB.",
                      bytes.size(), kMaxDocumentBytes >> 20);
@@ -76,11 +77,10 @@ Result<Document> ConvertDocument(std::string_view bytes, const ConversionOptions
   if (path.empty()) {
     path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("seqsplit-convert");
   }
+  arguments.insert(arguments.begin(), path);
   char* const empty_environment[] = {nullptr};
   ChildProcess converter;
-  if (const Status status = converter.StartProgram({path, options.text_encoding, "--progress"},
-                                                   bytes, empty_environment);
-      !status) {
+  if (const Status status = converter.StartProgram(arguments, bytes, empty_environment); !status) {
     return MakeError(ErrorCode::kIoFailure, "Cannot start the document converter {}: {}.",
                      path.string(), status.error().message);
   }
@@ -88,7 +88,22 @@ Result<Document> ConvertDocument(std::string_view bytes, const ConversionOptions
   // The converter kills its parser and removes its scratch directory.
   const int status = converter.EndProcess(SIGTERM);
   if (!text) return std::unexpected(text.error());
-  return ParseOutput(*text, path, status);
+  return ParseOutput<Value>(*text, path, status);
+}
+
+}  // namespace
+
+Result<Document> ConvertDocument(std::string_view bytes, const ConversionOptions& options) {
+  return RunConverter<Document>({options.text_encoding, "--progress"}, bytes, options);
+}
+
+Result<PageImage> RenderDocumentPage(std::string_view bytes, const PageRequest& request,
+                                     const ConversionOptions& options) {
+  ConversionOptions page_options = options;
+  if (request.uses_ocr) page_options.timeout = options.ocr_page_timeout;
+  return RunConverter<PageImage>(
+      {"--page", std::to_string(request.page_number), request.uses_ocr ? "ocr" : "text"}, bytes,
+      page_options);
 }
 
 }  // namespace seqsplit

@@ -1,7 +1,11 @@
 // The routes under /v1/files. An ID names one of the caller's uploads, or a file of their matters.
 
+#include <charconv>
+
 #include "api/library/file_upload.h"
 #include "api/library/library_format.h"
+#include "api/requests/document_conversion.h"
+#include "documents/page_image_json.h"
 #include "library/file_text.h"
 
 namespace seqsplit {
@@ -83,6 +87,29 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
   });
 }
 
+RouteResult SendPageImage(RequestContext& context) {
+  PageRequest request{.uses_ocr = context.GetRequest().GetQueryValue("ocr") == "true"};
+  const std::string_view number = context.child_id;
+  if (std::from_chars(number.begin(), number.end(), request.page_number) !=
+      std::from_chars_result{number.end(), {}})
+    co_return MakeApiError(400, "invalid_value", "The page number must be an integer.", "page");
+  // The permit also bounds the memory of the file's bytes.
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
+                               co_await AcquireConversionPermit(context));
+  FileInfo file;
+  const auto read_bytes = [&](Library& library) -> ApiResult<std::string> {
+    SEQSPLIT_ASSIGN_OR_RETURN(file, library.FindFile(GetLibraryUser(context), context.id));
+    return library.ReadBytes(file);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string bytes, co_await RunOnLibrary(context, read_bytes));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const PageImage page,
+                               co_await RenderFilePage(context, bytes, request));
+  const ApiStatus status = co_await PrepareFileReply(context, file, page.jpeg_base64.size());
+  if (!status) co_return std::unexpected(status.error());
+  co_return co_await context.RunOnWorker(
+      [&]() -> ApiResult<HttpResponse> { return BuildJsonResponse(page); });
+}
+
 }  // namespace
 
 std::vector<Route> BuildFileRoutes() {
@@ -91,7 +118,8 @@ std::vector<Route> BuildFileRoutes() {
           BuildLibraryRoute("GET", "/v1/files/{id}", RetrieveFile),
           BuildLibraryRoute("DELETE", "/v1/files/{id}", DeleteFile),
           {"GET", "/v1/files/{id}/content", Access::kUser, std::bind_front(SendFile, false)},
-          {"GET", "/v1/files/{id}/text", Access::kUser, std::bind_front(SendFile, true)}};
+          {"GET", "/v1/files/{id}/text", Access::kUser, std::bind_front(SendFile, true)},
+          {"GET", "/v1/files/{id}/pages/{child_id}", Access::kUser, SendPageImage}};
 }
 
 }  // namespace seqsplit

@@ -55,6 +55,30 @@ std::string FormatProgressEvent(const OcrProgress& progress) {
                           {"page_count", progress.page_count}});
 }
 
+// Runs `convert` on a thread of its own, and sends `streamed_progress`, unless null, as events.
+template <typename Value>
+Awaitable<ApiResult<Value>> AwaitConversion(
+    const RequestContext& context, std::function<ApiResult<Value>(std::stop_token)> convert,
+    const std::atomic<OcrProgress>* streamed_progress) {
+  std::packaged_task<ApiResult<Value>(std::stop_token)> task(std::move(convert));
+  std::future<ApiResult<Value>> result = task.get_future();
+  const std::jthread thread(std::move(task));  // Its destructor stops the conversion.
+  const auto strand = co_await boost::asio::this_coro::executor;
+  boost::asio::steady_timer timer(strand);
+  std::chrono::steady_clock::time_point next_event_time;
+  while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    const OcrProgress progress = streamed_progress ? streamed_progress->load() : OcrProgress();
+    const auto now = std::chrono::steady_clock::now();
+    if (progress.page_count > 0 && now >= next_event_time) {
+      next_event_time = now + kKeepAliveInterval;
+      co_await context.exchange.SendEvents(FormatProgressEvent(progress));
+    }
+    timer.expires_after(kResultPollInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+  co_return result.get();
+}
+
 }  // namespace
 
 Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestContext& context) {
@@ -64,26 +88,22 @@ Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestC
 
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes, ConversionMode mode) {
-  std::atomic<OcrProgress> latest_progress;
-  std::packaged_task<ApiResult<ConvertedFile>(std::stop_token)> task(
-      std::bind_front(RunConversion, std::cref(context), bytes, mode, &latest_progress));
-  std::future<ApiResult<ConvertedFile>> result = task.get_future();
-  const std::jthread thread(std::move(task));  // Its destructor stops the conversion.
-  const auto strand = co_await boost::asio::this_coro::executor;
-  boost::asio::steady_timer timer(strand);
-  std::chrono::steady_clock::time_point next_event_time;
-  while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
-    const OcrProgress progress = latest_progress;
-    const auto now = std::chrono::steady_clock::now();
-    if (mode == ConversionMode::kWithProgress && progress.page_count > 0 &&
-        now >= next_event_time) {
-      next_event_time = now + kKeepAliveInterval;
-      co_await context.exchange.SendEvents(FormatProgressEvent(progress));
-    }
-    timer.expires_after(kResultPollInterval);
-    co_await timer.async_wait(boost::asio::use_awaitable);
-  }
-  co_return result.get();
+  std::atomic<OcrProgress> progress;
+  const auto convert = std::bind_front(RunConversion, std::cref(context), bytes, mode, &progress);
+  auto conversion = AwaitConversion<ConvertedFile>(
+      context, convert, mode == ConversionMode::kWithProgress ? &progress : nullptr);
+  co_return co_await std::move(conversion);
+}
+
+Awaitable<ApiResult<PageImage>> RenderFilePage(const RequestContext& context,
+                                               std::string_view bytes, PageRequest request) {
+  const auto render_page = [=](std::stop_token stop_token) -> ApiResult<PageImage> {
+    Result<PageImage> page =
+        RenderDocumentPage(bytes, request, {.stop_token = std::move(stop_token)});
+    if (!page) return std::unexpected(ConvertDocumentError(page.error()));
+    return *std::move(page);
+  };
+  return AwaitConversion<PageImage>(context, render_page, nullptr);
 }
 
 }  // namespace seqsplit

@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "api/routes/route.h"
-#include "documents/document.h"
+#include "documents/page_image.h"
 
 namespace seqsplit {
 
@@ -26,5 +26,9 @@ Awaitable<ApiResult<SharedQuota::Permit>> AcquireConversionPermit(const RequestC
 Awaitable<ApiResult<ConvertedFile>> ConvertFile(const RequestContext& context,
                                                 std::string_view bytes,
                                                 ConversionMode mode = ConversionMode::kInteractive);
+
+// As ConvertFile, for the image of one page of a PDF.
+Awaitable<ApiResult<PageImage>> RenderFilePage(const RequestContext& context,
+                                               std::string_view bytes, PageRequest request);
 
 }  // namespace seqsplit

@@ -1,8 +1,10 @@
 // Usage: seqsplit-convert [TEXT_ENCODING [--progress]] < FILE
+//        seqsplit-convert --page NUMBER text|ocr < FILE
 //
 // Prints {"text", "warnings"} or {"code", "message"} on one line. With --progress, lines of
 // {"completed_page_count", "page_count"} precede it during OCR. A sandboxed child process reads the
 // file. This process reports a crash of the child, and removes its scratch directory.
+// With --page, the result is a PageImage, whose words come from the PDF's text or from OCR.
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -14,7 +16,9 @@
 
 #include "documents/converter/formats.h"
 #include "documents/converter/image/ocr.h"
+#include "documents/converter/pdf/pdf_page_image.h"
 #include "documents/converter/sandbox.h"
+#include "documents/page_image_json.h"
 
 namespace seqsplit {
 namespace {
@@ -22,19 +26,21 @@ namespace {
 // The child adds this to its exit status, to distinguish a result from a library's call of exit().
 constexpr int kResultStatusOffset = 100;
 
+using Conversion = std::function<Result<nlohmann::json>(std::string_view bytes)>;
+
 void PrintJson(const nlohmann::json& value) {
   std::cout << value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << '\n'
             << std::flush;
 }
 
 // Returns the exit status.
-int PrintResult(const Result<Document>& document) {
-  if (document) {
-    PrintJson({{"text", document->text}, {"warnings", document->warnings}});
+int PrintResult(const Result<nlohmann::json>& result) {
+  if (result) {
+    PrintJson(*result);
   } else {
-    PrintJson({{"code", document.error().code}, {"message", document.error().message}});
+    PrintJson({{"code", result.error().code}, {"message", result.error().message}});
   }
-  return document ? 0 : 1;
+  return result ? 0 : 1;
 }
 
 void PrintProgress(const OcrProgress& progress) {
@@ -47,20 +53,20 @@ int PrintStartError(std::string_view operation) {
                                operation, std::generic_category().message(errno)));
 }
 
-Result<Document> ConvertStandardInput(const std::string& text_encoding) try {
+Result<nlohmann::json> ConvertStandardInput(const Conversion& convert) try {
   const auto bytes = std::make_unique_for_overwrite<char[]>(kMaxDocumentBytes + 1);
   const size_t byte_count = fread(bytes.get(), 1, kMaxDocumentBytes + 1, stdin);
   if (byte_count > kMaxDocumentBytes) {
     return MakeError(ErrorCode::kLimitExceeded, "The file has more than {} MiB.",
                      kMaxDocumentBytes >> 20);
   }
-  return ExtractText({bytes.get(), byte_count}, text_encoding);
+  return convert({bytes.get(), byte_count});
 } catch (const std::bad_alloc&) {
   return MakeError(ErrorCode::kLimitExceeded, "Reading the file needs more than {} MiB of memory.",
                    kMaxConverterMemoryBytes >> 20);
 }
 
-int SuperviseConversion(const std::string& text_encoding) {
+int SuperviseConversion(const Conversion& convert) {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGCHLD, SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
@@ -79,7 +85,7 @@ int SuperviseConversion(const std::string& text_encoding) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (const Status status = EnterSandbox(scratch_directory); !status)
       _exit(kResultStatusOffset + PrintResult(std::unexpected(status.error())));
-    _exit(kResultStatusOffset + PrintResult(ConvertStandardInput(text_encoding)));
+    _exit(kResultStatusOffset + PrintResult(ConvertStandardInput(convert)));
   }
   siginfo_t received{};
   while (sigwaitinfo(&signals, &received) < 0 ||
@@ -106,12 +112,28 @@ int SuperviseConversion(const std::string& text_encoding) {
                 kMaxConverterMemoryBytes >> 20));
 }
 
+Result<nlohmann::json> ConvertToText(const std::string& text_encoding, std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Document document, ExtractText(bytes, text_encoding));
+  return nlohmann::json{{"text", document.text}, {"warnings", document.warnings}};
+}
+
+Result<nlohmann::json> ConvertToPageImage(const PageRequest& request, std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const PageImage page, RenderPdfPageImage(bytes, request));
+  return nlohmann::json(page);
+}
+
 }  // namespace
 }  // namespace seqsplit
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 4 && std::string_view(arguments[1]) == "--page") {
+    const seqsplit::PageRequest request{std::atoi(arguments[2]),
+                                        std::string_view(arguments[3]) == "ocr"};
+    return seqsplit::SuperviseConversion(std::bind_front(seqsplit::ConvertToPageImage, request));
+  }
   if (argument_count > 2 && std::string_view(arguments[2]) == "--progress") {
     seqsplit::SetOcrProgressCallback(seqsplit::PrintProgress);
   }
-  return seqsplit::SuperviseConversion(argument_count > 1 ? arguments[1] : "UTF-8");
+  return seqsplit::SuperviseConversion(
+      std::bind_front(seqsplit::ConvertToText, argument_count > 1 ? arguments[1] : "UTF-8"));
 }

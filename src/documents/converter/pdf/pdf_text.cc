@@ -1,3 +1,5 @@
+#include "documents/converter/pdf/pdf_text.h"
+
 #include <Annot.h>
 #include <ErrorCodes.h>
 #include <FileSpec.h>
@@ -82,10 +84,7 @@ class OcrRenderer : public SplashOutputDev {
 // Opens the file again, so that threads share no PDFDoc.
 Image RenderPage(std::string_view bytes, const OcrRequest& request) {
   const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
-  const double area =
-      pdf->getPageCropWidth(request.page_number) * pdf->getPageCropHeight(request.page_number);
-  const auto resolution = static_cast<int>(
-      std::min<double>(kOcrPixelsPerInch, kPointsPerInch * std::sqrt(kMaxOcrPixelCount / area)));
+  const int resolution = ChooseOcrResolution(*pdf, request.page_number);
   SplashColor white = {255};
   OcrRenderer renderer(white, request.font_ids);
   renderer.startDoc(pdf.get());
@@ -268,8 +267,14 @@ void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawin
   }
 }
 
-Result<Document> ExtractPdfText(std::string_view bytes) {
-  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+int ChooseOcrResolution(PDFDoc& pdf, int page_number) {
+  const double area = pdf.getPageCropWidth(page_number) * pdf.getPageCropHeight(page_number);
+  return static_cast<int>(
+      std::min<double>(kOcrPixelsPerInch, kPointsPerInch * std::sqrt(kMaxOcrPixelCount / area)));
+}
+
+Result<std::unique_ptr<PDFDoc>> OpenReadablePdf(std::string_view bytes) {
+  std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
   if (pdf->getErrorCode() == errEncrypted) {
     return MakeError(ErrorCode::kUnsupported,
                      "The PDF is encrypted with a password. Save a copy without the password.");
@@ -281,6 +286,11 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
     return MakeError(ErrorCode::kLimitExceeded, "The PDF has {} pages; the limit is {}.",
                      pdf->getNumPages(), kMaxPdfPageCount);
   }
+  return pdf;
+}
+
+Result<Document> ExtractPdfText(std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<PDFDoc> pdf, OpenReadablePdf(bytes));
   std::vector<std::vector<PageContent>> pages(pdf->getNumPages());
   std::map<std::string, std::vector<int>> page_numbers_by_warning;
   std::vector<OcrRequest> requests;

@@ -7,10 +7,14 @@ import { runDashboard } from "./dashboard.js";
 import { createIncompleteListNotices, createNotice, createUnreachedNotices, getElement } from "./dom.js";
 import { warnIfFailoverIsBlocked } from "./failover_notice.js";
 import { showHandoverNotice } from "./handover_notice.js";
-import { HistoryList, deleteConversation, formatConversationHash, listRecords } from "./history.js";
+import { HistoryList, confirmConversationDeletion, deleteConversation, formatConversationHash, listRecords } from "./history.js";
 import { showKeys } from "./keys.js";
+import { formatMatterHash, readMatter } from "./matter_api.js";
+import { showMatterList } from "./matter_list.js";
+import { showMatter } from "./matter_view.js";
 import { showProgramRecords } from "./program_records.js";
 import { prepareSignInForm, showSignInForm } from "./sign_in_form.js";
+import { hasUnfinishedUploads } from "./upload_queue.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
 const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
@@ -19,6 +23,7 @@ const INCOMPLETE_LIST_REFRESH_DELAY_MS = 5000;
 let client = null;
 let account = null; // The body of GET /v1/me.
 let conversation = null;
+let newConversationUrl; // That of `conversation` until its first turn is stored.
 let historyList = null;
 let refreshTimer;
 let viewController = new AbortController();
@@ -71,23 +76,28 @@ async function signIn(apiKey, storage) {
   getElement("credentials-link").hidden = !account.directory_username;
   getElement("app").hidden = false;
   showHandoverNotice(account);
-  historyList = new HistoryList(client, confirmDeletion);
+  historyList = new HistoryList(client, confirmDeletion, {
+    list: getElement("conversations"),
+    searchInput: getElement("search"),
+    searchStatus: getElement("search-status"),
+  });
   getElement("new-conversation").onclick = showNewConversation;
   window.onhashchange = showView;
   window.onbeforeunload = (event) => {
-    if (conversation?.hasUnstoredInput()) event.preventDefault();
+    if (conversation?.hasUnstoredInput() || hasUnfinishedUploads()) event.preventDefault();
   };
   await showView();
 }
 
 function setConversationUrl() {
   const { id, lastRecordId } = conversation;
-  const url = lastRecordId ? formatConversationHash(id, lastRecordId) : location.pathname;
+  const url = lastRecordId ? formatConversationHash(id, lastRecordId, conversation.client.matterId) : newConversationUrl;
   history.replaceState(null, "", url);
 }
 
 function openNewConversation() {
   conversation?.close();
+  newConversationUrl = location.pathname;
   conversation = new Conversation(getElement("chat-view"), client, () => {
     if (!getElement("chat-view").hidden) setConversationUrl();
     refreshHistory();
@@ -99,10 +109,19 @@ function showNewConversation() {
   return showView();
 }
 
+/** The prefix "#matter/ID/" selects that matter's conversation, before "ask" or "conversation". */
+function parseHash() {
+  const parts = location.hash.slice(1).split("/");
+  if (parts[0] !== "matter") return { parts };
+  return { matterId: parts[1], parts: ["ask", "conversation"].includes(parts[2]) ? parts.slice(2) : ["matters"] };
+}
+
 async function showView() {
-  const [name, id, recordId, mode] = location.hash.slice(1).split("/");
+  const { matterId, parts } = parseHash();
+  const [name, id, recordId, mode] = parts;
   const views = account.admin ? ["records", "dashboard", "keys"] : ["records"];
   if (account.directory_username) views.push("credentials");
+  views.push("matters");
   const view = views.includes(name) ? name : "chat";
   const isOpen = recordId && recordId === conversation?.lastRecordId;
   let opensConversation = view === "chat" && !isOpen;
@@ -110,7 +129,7 @@ async function showView() {
     opensConversation = false;
     setConversationUrl();
   }
-  for (const other of ["chat", "records", "dashboard", "keys", "credentials"]) {
+  for (const other of ["chat", ...views]) {
     getElement(`${other}-view`).hidden = other !== view;
   }
   for (const link of getElement("view-links").querySelectorAll("a")) {
@@ -121,13 +140,20 @@ async function showView() {
   if (view === "dashboard") runDashboard(client, signal);
   if (view === "keys") showKeys(client, account.person_id);
   if (view === "credentials") showCredentials(client, account);
+  if (view === "matters") (matterId ? showMatter : showMatterList)(getElement("matters-view"), client, account, signal);
   if (view === "records") showProgramRecords(client);
   if (opensConversation || !conversation) openNewConversation();
   // No question can be asked until the stored documents are loaded.
-  if (opensConversation) conversation.input.disabled = Boolean(id);
+  if (opensConversation) conversation.input.disabled = Boolean(id || matterId);
   conversation.input.focus();
-  const listing = await refreshHistory();
-  if (!opensConversation || !id || signal.aborted || !listing) return;
+  if (opensConversation && name === "ask") {
+    newConversationUrl = formatMatterHash(matterId, ...parts);
+    conversation.startInMatter(matterId, parts.slice(1));
+  }
+  const ownListing = await refreshHistory();
+  if (!opensConversation || !id || name === "ask" || signal.aborted || !ownListing) return;
+  const listing = matterId ? await listMatterRecords(matterId, signal) : ownListing;
+  if (signal.aborted || !listing) return;
   const versions = listing.conversations.find((candidate) => candidate.id === id);
   if (!versions) {
     const [notice] = createIncompleteListNotices(listing.isComplete, "That conversation is not listed.");
@@ -140,7 +166,19 @@ async function showView() {
   }
   const record = (mode === "exact" && versions.findRecord(recordId)) || versions.findLastRecord(recordId);
   conversation.restore(versions, record, notices);
-  showHistory(listing);
+  showHistory(ownListing);
+}
+
+/** Makes `conversation` a shared one. Returns the result of listRecords, or nothing after a failure. */
+async function listMatterRecords(matterId, signal) {
+  conversation.client.matterId = matterId;
+  try {
+    await readMatter(client, matterId, signal);
+    return await listRecords(conversation.client);
+  } catch (error) {
+    if (!signal.aborted) conversation.showError(error);
+    return undefined;
+  }
 }
 
 function showHistory(listing) {
@@ -169,7 +207,7 @@ async function refreshHistory() {
 }
 
 async function confirmDeletion(id, title) {
-  if (!confirm(`Delete “${title}”, with all its versions and documents, from every machine?`)) return;
+  if (!confirmConversationDeletion(title)) return;
   if (id === conversation.id) {
     openNewConversation();
     showNewConversation();
@@ -183,6 +221,7 @@ async function confirmDeletion(id, title) {
 }
 
 getElement("sign-out").onclick = async () => {
+  if (hasUnfinishedUploads() && !confirm("Some files are not saved in their matter yet. Sign out anyway?")) return;
   if (!confirmLeaving()) return;
   localStorage.removeItem(KEY_STORAGE_NAME);
   forgetKey();
@@ -202,6 +241,8 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     event.preventDefault();
     document.body.classList.toggle("dragging", type === "dragover");
     if (type !== "drop" || !conversation) return;
+    const uploadZone = document.querySelector("main:not([hidden]) .upload-zone");
+    if (uploadZone) return void uploadZone.uploadDroppedFiles(event.dataTransfer);
     if (getElement("chat-view").hidden) showNewConversation();
     for (const file of event.dataTransfer.files) conversation.attachments.attachFile(file);
     conversation.input.focus();

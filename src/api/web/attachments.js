@@ -2,8 +2,9 @@
 
 import { buildMessagePrefix } from "./conversation_format.js";
 import { createButton, createElement, createNotice } from "./dom.js";
+import { formatFilePath } from "./matter_api.js";
 
-const MAX_FILE_BYTES = 32 * 2 ** 20;
+export const MAX_FILE_BYTES = 32 * 2 ** 20;
 export const LENGTH_ERROR_CODES = ["context_length_exceeded", "limit_exceeded", "body_too_large"];
 
 /** Returns the element that names a document and lists its warnings. */
@@ -21,7 +22,7 @@ export function createDocumentCard({ name, text = "", warnings = [] }, ...detail
 }
 
 export class Attachments {
-  #entries = []; // Each is {name, controller, status}, and then has a `document` or an `error`.
+  #entries = []; // Each is {name, file or fileId, controller, status}, later with `document` or `error`.
   #conversions = Promise.resolve(); // A node limits a person's open conversions, so they queue.
   #prefilledContent;
   #prefillController = new AbortController();
@@ -45,18 +46,31 @@ export class Attachments {
     return this.#entries.flatMap((entry) => entry.document ?? []);
   }
 
-  hasFiles() {
-    return this.#entries.length > 0;
+  hasUnstoredFiles() {
+    return this.#entries.some((entry) => entry.file);
   }
 
   attachFile(file, encoding = "UTF-8") {
+    const convertFile = async (signal, onProgress) => {
+      if (file.size > MAX_FILE_BYTES) throw new Error("The file is larger than 32 MiB.");
+      return this.client.convertDocument({ bytes: await file.arrayBuffer(), encoding, signal, onProgress });
+    };
+    this.#addEntry({ name: file.name.replace(/\s+/g, " ").trim().toWellFormed() || "Unnamed", file }, convertFile);
+  }
+
+  attachStoredFile(fileId) {
+    const readText = (signal) => this.client.requestJson("GET", formatFilePath(fileId, "text"), undefined, signal);
+    this.#addEntry({ name: "A file of the matter", fileId }, readText);
+  }
+
+  #addEntry(fields, readText) {
     const entry = {
-      name: file.name.replace(/\s+/g, " ").trim().toWellFormed() || "Unnamed",
+      ...fields,
       controller: new AbortController(),
       status: createElement("span", { className: "document-status muted" }, "Opening…"),
     };
     this.#entries.push(entry);
-    this.#conversions = this.#conversions.then(() => this.#convertFile(entry, file, encoding));
+    this.#conversions = this.#conversions.then(() => this.#loadDocument(entry, readText));
     this.#renderEntries();
   }
 
@@ -100,7 +114,7 @@ export class Attachments {
     // A node completes every prefill that it has started, so none starts before the last file.
     const isConverting = this.#entries.some((entry) => !entry.document && !entry.error);
     const content = buildMessagePrefix(documents);
-    const joinedContent = content.map(({ text }) => text).join("\n");
+    const joinedContent = content.map((part) => part.text ?? part.file_id).join("\n");
     if (isConverting || joinedContent === this.#prefilledContent) return;
     this.#prefilledContent = joinedContent;
     this.cancelPrefill();
@@ -159,17 +173,15 @@ export class Attachments {
     this.list.querySelector(".error")?.parentElement.scrollIntoView({ block: "nearest" });
   }
 
-  async #convertFile(entry, file, encoding) {
+  async #loadDocument(entry, readText) {
     const { signal } = entry.controller;
     const onProgress = ({ completed_page_count: completedCount, page_count: pageCount }) => {
       entry.status.textContent = `Reading the pages: ${completedCount} of ${pageCount} pages`;
     };
     try {
-      if (file.size > MAX_FILE_BYTES) throw new Error("The file is larger than 32 MiB.");
-      const bytes = await file.arrayBuffer();
-      const result = await this.client.convertDocument({ bytes, encoding, signal, onProgress });
-      const { text, warnings, token_count: tokenCount } = result;
-      entry.document = { name: entry.name, text, warnings, tokenCount };
+      const { text, warnings, token_count: tokenCount, filename } = await readText(signal, onProgress);
+      entry.name = filename ?? entry.name;
+      entry.document = { name: entry.name, text, warnings, tokenCount, fileId: entry.fileId };
       entry.status.textContent = "";
     } catch (error) {
       if (signal.aborted) return;
@@ -177,7 +189,7 @@ export class Attachments {
       entry.error = createNotice("error", error.message);
       const retry = () => {
         this.#removeEntry(entry);
-        this.attachFile(file, "windows-1252");
+        this.attachFile(entry.file, "windows-1252");
       };
       if (error.code === "wrong_text_encoding") {
         entry.error.append(createButton("Open as windows-1252", retry));

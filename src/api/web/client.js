@@ -61,7 +61,7 @@ class Attempt {
 
   /** Returns the response, or throws an ApiError for a refusal. */
   async send(method, path, body, headers = {}) {
-    const isJson = body !== undefined && !(body instanceof ArrayBuffer);
+    const isJson = body !== undefined && !(body instanceof ArrayBuffer || body instanceof FormData);
     const response = await fetch(this.nodeUrl + path, {
       method,
       headers: { Authorization: `Bearer ${this.apiKey}`, ...headers },
@@ -144,11 +144,11 @@ export class ClusterClient {
     return Boolean(own.value?.ok) && others.length > 0 && areOthersBlocked;
   }
 
-  /** For requests that are safe to repeat. `body` is a value to send as JSON. */
-  requestJson(method, path, body, signal) {
-    const run = async (attempt) => (await attempt.send(method, path, body)).json();
-    // A search reads every conversation, and so can reach the rate limit.
-    const onBusy = method === "GET" ? () => {} : undefined;
+  /** For requests that are safe to repeat. `body` is a FormData, or a value to send as JSON. */
+  requestJson(method, path, body, signal, headers) {
+    const run = async (attempt) => (await attempt.send(method, path, body, headers)).json();
+    // A search reads every conversation, and so can reach the rate limit, as can many uploads.
+    const onBusy = method === "GET" || body instanceof FormData ? () => {} : undefined;
     return this.#runWithFailover(run, { signal, onBusy });
   }
 
@@ -189,10 +189,10 @@ export class ClusterClient {
   }
 
   /** Caches the context of `messages`. `onProgress` receives the completed share, from 0 to 1. */
-  streamPrefill({ messages, signal, onProgress }) {
+  streamPrefill({ messages, headers, signal, onProgress }) {
     const onEvent = (event) => onProgress(event.progress);
     const body = { messages, stream: true };
-    return this.#streamUntilResult("/v1/prefill", body, "prompt_tokens", onEvent, { signal });
+    return this.#streamUntilResult("/v1/prefill", body, "prompt_tokens", onEvent, { headers, signal });
   }
 
   /** Returns the result of POST /v1/documents. `onProgress` receives the events of OCR. */
@@ -209,13 +209,13 @@ export class ClusterClient {
    */
   async streamResponse(options) {
     const { body, signal, onEvent, onRetry, onBusy, onLongerDeadline, onProgress } = options;
-    const { headers = { "Idempotency-Key": generateId() } } = options;
+    const headers = { "Idempotency-Key": generateId(), ...options.headers };
     let { responseId } = options;
     let sequenceNumber = -1;
     const run = async (attempt) => {
       const resumePath = `/v1/responses/${responseId}?stream=true&starting_after=${sequenceNumber}`;
       const response = await (responseId
-        ? attempt.send("GET", resumePath)
+        ? attempt.send("GET", resumePath, undefined, options.headers)
         : attempt.send("POST", "/v1/responses", { ...body, stream: true }, headers));
       const handleComment = async (line) => {
         const progress = line.match(PROGRESS_COMMENT);
@@ -254,7 +254,7 @@ export class ClusterClient {
   /** Returns the first event that has `resultKey`, and passes the earlier ones to `onEvent`. */
   #streamUntilResult(path, body, resultKey, onEvent, options) {
     const run = async (attempt) => {
-      for await (const event of attempt.readEvents(await attempt.send("POST", path, body))) {
+      for await (const event of attempt.readEvents(await attempt.send("POST", path, body, options.headers))) {
         if (resultKey in event) return event;
         attempt.hasProgressed = true;
         onEvent(event);

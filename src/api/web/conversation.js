@@ -3,12 +3,15 @@
 import { Attachments, LENGTH_ERROR_CODES } from "./attachments.js";
 import { generateId, waitForDelay } from "./client.js";
 import { buildMessage, decodeMetadata, encodeMetadata, readTurns } from "./conversation_format.js";
+import { ConversationMatter, createHitElements, findSearchHits } from "./conversation_matter.js";
 import { DocumentViewer } from "./document_viewer.js";
 import { createElement, createNotice, getElement, submitOnEnter } from "./dom.js";
 import { exportConversation, exportTurn } from "./export.js";
 import { createOriginNotice } from "./failover_notice.js";
+import { openFileViewer } from "./file_viewer.js";
 import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
+import { RecordClient } from "./matter_api.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
@@ -34,6 +37,7 @@ const getExportTitle = (turns) => listDocuments(turns)[0]?.name ?? "Conversation
 export class Conversation {
   id = generateId();
   lastRecordId; // That of the last turn that is stored.
+  #matter; // A ConversationMatter, if the conversation is about one.
   #turns = [];
   #checks = Promise.resolve(); // Settles when every turn has its notices and sources.
   #active = null; // The running request: {controller, turn, isQuestion}.
@@ -41,12 +45,13 @@ export class Conversation {
   #closeController = new AbortController();
 
   /** Replaces the contents of `root`. `onTurnStored` runs when a new turn has an ID. */
-  constructor(root, client, onTurnStored) {
+  constructor(root, clusterClient, onTurnStored) {
+    const client = new RecordClient(clusterClient);
     Object.assign(this, { client, onTurnStored });
     const content = createElement("div", {}, getElement("chat-template").content.cloneNode(true));
     root.replaceChildren(content);
     this.find = (selector) => content.querySelector(selector);
-    this.viewer = new DocumentViewer(content);
+    this.viewer = new DocumentViewer(content, (file, passage) => openFileViewer(clusterClient, file, passage));
     this.attachments = new Attachments(content, client, () => {
       const documents = this.#showDocuments();
       if (this.#turns.length === 0 && !this.#active) this.attachments.prefillDocuments(documents);
@@ -67,6 +72,30 @@ export class Conversation {
     this.showRecordDetails({ model: client.model.id });
   }
 
+  /** Prepares the first question about `fileIds` of a matter or, without any, over all of its files. */
+  startInMatter(matterId, fileIds) {
+    return this.#runExclusively(async (signal) => {
+      this.#matter = new ConversationMatter(this.find(".chat"), this.client, { id: matterId, usesSearch: fileIds.length === 0 });
+      await this.#matter.showHeading(true, signal);
+      for (const fileId of fileIds) this.attachments.attachStoredFile(fileId);
+      this.input.disabled = false;
+    });
+  }
+
+  // A former member keeps a private conversation, which then no longer searches the matter.
+  async #restoreMatter({ metadata }, signal) {
+    const settings = decodeMetadata(metadata).matter ?? (this.client.matterId && { id: this.client.matterId, usesSearch: false });
+    if (!settings) return;
+    try {
+      const matter = new ConversationMatter(this.find(".chat"), this.client, settings);
+      await matter.showHeading(false, signal);
+      this.#matter = matter;
+    } catch (error) {
+      if (error.cause?.code !== "not_found") throw error;
+      this.find(".notices").append(createNotice("info", error.message));
+    }
+  }
+
   /**
    * Shows `lastRecord` of the ConversationVersions `versions`, and continues its answer if that is
    * unfinished. `notices` stay until the next question.
@@ -77,6 +106,7 @@ export class Conversation {
     this.showRecordDetails(lastRecord);
     return this.#runExclusively(async (signal) => {
       this.showNotices(...notices);
+      await this.#restoreMatter(lastRecord, signal);
       const storedTurns = await readTurns(this.client, lastRecord, signal);
       for (const { documents, question, answer, outcome } of storedTurns) {
         const turn = this.#createTurn(question);
@@ -91,7 +121,7 @@ export class Conversation {
       const lastTurn = this.#turns.at(-1);
       lastTurn.responseId = lastRecord.id;
       const replaced = versions.findReplacedRecord(lastRecord);
-      if (replaced) lastTurn.linkReplacedAnswer(`${formatConversationHash(this.id, replaced.id)}/exact`);
+      if (replaced) lastTurn.linkReplacedAnswer(`${formatConversationHash(this.id, replaced.id, this.client.matterId)}/exact`);
       this.#addCheck(this.#restoreEarlierTurns(this.#turns.slice(0, -1), lastRecord.id));
       await this.#streamAnswer(lastTurn);
     });
@@ -101,7 +131,7 @@ export class Conversation {
   hasUnstoredInput() {
     const isQuestionPending = this.#active?.isQuestion && !this.#active.turn?.responseId;
     const hasText = this.input.value.trim() || this.#turns.some((turn) => turn.hasUnsentEdit());
-    return Boolean(isQuestionPending || hasText || this.attachments.hasFiles());
+    return Boolean(isQuestionPending || hasText || this.attachments.hasUnstoredFiles());
   }
 
   /** Stops this page's requests. A stored answer continues when it is opened again. */
@@ -158,6 +188,7 @@ export class Conversation {
     let returnDocuments;
     await this.#runExclusively(async (signal) => {
       this.#active.isQuestion = true;
+      this.#matter?.lockSharing(true);
       addDocuments(listDocuments(originalTurns.slice(turnIndex)));
       turn.setStatus("Opening the document…");
       this.#setTurns([...earlierTurns, turn]);
@@ -165,7 +196,7 @@ export class Conversation {
       returnDocuments = this.attachments.takeDocuments(attachedDocuments);
       addDocuments(attachedDocuments);
       this.#setTurns(this.#turns);
-      const input = buildInput(earlierTurns, turn);
+      const input = { ...buildInput(earlierTurns, turn), ...this.#matter?.getRequestFields() };
       const requestId = generateId();
       const metadata = encodeMetadata({
         id: this.id,
@@ -173,6 +204,7 @@ export class Conversation {
         requestId,
         outcomes: earlierTurns.map(({ outcome }) => outcome),
         documents: listDocuments(this.#turns),
+        matter: this.#matter?.settings,
       });
       const scope = this.find(".scope-choice").value;
       const body = { ...input, metadata, scope, repeat_passages: true, include_progress: true, ...fields };
@@ -183,6 +215,7 @@ export class Conversation {
       }
     });
     if (turn.responseId) return true;
+    this.#matter?.lockSharing(false);
     returnDocuments?.();
     this.#setTurns(originalTurns);
     return false;
@@ -205,6 +238,7 @@ export class Conversation {
       if (!turn.responseId) {
         this.lastRecordId = turn.responseId = event.response.id;
         this.attachments.cancelPrefill();
+        this.#matter?.showSharingStatus();
         this.onTurnStored(this);
       }
       turn.showReadShare(event.seqsplit?.read_share);
@@ -228,7 +262,7 @@ export class Conversation {
           turn.setStatus(`Reading takes about ${formatWait(predictedMs)}.`, share),
       });
       turn.finish(response);
-      this.#addCheck(this.#loadEvidence(turn));
+      this.#addCheck(this.#loadEvidence(turn, response));
     } catch (error) {
       turn.finish({ status: "failed" });
       if (this.#hasDocuments(turn)) turn.showEvidenceFailure({ message: "" });
@@ -258,7 +292,9 @@ export class Conversation {
     return this.client.requestJson("GET", path, undefined, this.#closeController.signal);
   }
 
-  async #loadEvidence(turn) {
+  async #loadEvidence(turn, response) {
+    const hits = findSearchHits(response);
+    if (hits) turn.showSearchHits(createHitElements(this.client.client, hits));
     if (!this.#hasDocuments(turn)) return;
     try {
       const path = `/v1/records/${turn.responseId}/sources?limit=${SOURCE_COUNT}`;
@@ -278,7 +314,7 @@ export class Conversation {
         response = await this.#readJson(`/v1/responses/${response.previous_response_id}`);
         turns.at(-1).responseId = response.id;
         turns.at(-1).finish(response);
-        await this.#loadEvidence(turns.at(-1));
+        await this.#loadEvidence(turns.at(-1), response);
       }
     } catch (error) {
       for (const turn of turns) {
@@ -322,7 +358,7 @@ export class Conversation {
     if (error.code === "origin_rejected") return this.showNotices(createOriginNotice(error));
     const isFull = LENGTH_ERROR_CODES.includes(error.code);
     let cause = isFull ? "The documents and messages are too long for this request. " : "";
-    if (error.code === "not_found") cause = "This conversation was deleted, or has expired. ";
+    if (error.code === "not_found" && !this.#matter) cause = "This conversation was deleted, or has expired. ";
     this.showNotices(createNotice("error", cause, error.message));
   }
 

@@ -3,7 +3,7 @@
 // suffices when earlier ones expire.
 //
 // A document is {name, text, warnings, tokenCount, turnIndex, firstLineIndex}. It is located by
-// lines, because a tokenizer's Unicode normalisation changes lengths.
+// lines, because a tokenizer's Unicode normalisation changes lengths. A matter's file also has `fileId`.
 
 // The documents precede the question, as in `seqsplit ask`, so that their context is reusable.
 const QUESTION_LABEL = "Question:";
@@ -18,6 +18,8 @@ const formatDocument = ({ name, text }) => `Document: ${name}\n\n${text}`;
 export function buildMessagePrefix(documents) {
   // A node joins parts with one newline. With `is_file`, no line of a file starts another document.
   return documents.map((entry, index) => {
+    // A node expands this to the same text and a newline. Only this form shares a matter's contexts.
+    if (entry.fileId) return { type: "input_file", file_id: entry.fileId };
     const text = formatDocument(entry) + (index + 1 < documents.length ? "\n" : "");
     return { type: "text", text, is_file: true };
   });
@@ -30,22 +32,24 @@ export function buildMessage(documents, question) {
     const endIndex = countLines(documents.slice(0, index + 1).map(formatDocument).join("\n\n"));
     entry.firstLineIndex = endIndex - countLines(entry.text);
   });
-  const parts = [...buildMessagePrefix(documents), { text: `\n${QUESTION_LABEL} ${question}` }];
-  return parts.map((part) => ({ ...part, type: "input_text" }));
+  const separator = documents.at(-1).fileId ? "" : "\n";
+  const parts = [...buildMessagePrefix(documents), { text: `${separator}${QUESTION_LABEL} ${question}` }];
+  return parts.map((part) => (part.file_id ? part : { ...part, type: "input_text" }));
 }
 
 /**
  * `predecessorId` is the response that this one continues or replaces. `outcomes` has Turn.outcome
- * of each earlier turn. Throws if they and `documents` exceed the metadata's limit.
+ * of each earlier turn. Throws if they and `documents` exceed the metadata's limit. `matter` is
+ * ConversationMatter.settings, or undefined.
  */
-export function encodeMetadata({ id, predecessorId = "", requestId, outcomes, documents }) {
+export function encodeMetadata({ id, predecessorId = "", requestId, outcomes, documents, matter }) {
   const metadata = {
     conversation: id,
     turn_index: String(outcomes.length),
     predecessor: predecessorId,
   };
   const entries = documents.map(({ text, ...entry }) => ({ ...entry, lineCount: countLines(text) }));
-  let rest = JSON.stringify({ requestId, outcomes, documents: entries });
+  let rest = JSON.stringify({ requestId, outcomes, documents: entries, matter });
   for (const key of DOCUMENT_KEYS) {
     const { read } = new TextEncoder().encodeInto(rest, new Uint8Array(MAX_METADATA_VALUE_BYTES));
     metadata[key] = rest.slice(0, read);
@@ -55,7 +59,7 @@ export function encodeMetadata({ id, predecessorId = "", requestId, outcomes, do
   throw new Error("These files have too many warnings for one conversation. Remove a file.");
 }
 
-/** Returns `documents`, without their text, and since release 0.2.1 `outcomes` and `requestId`. */
+/** Returns `documents`, without their text, any `matter`, and since release 0.2.1 `outcomes` and `requestId`. */
 export function decodeMetadata(metadata) {
   // Release 0.1.0 stored one unlabelled document, by its length.
   const length = Number(metadata.document_length);

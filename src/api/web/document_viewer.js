@@ -14,12 +14,29 @@ function renderRanges(text, begin, end, ranges) {
   });
 }
 
+/** Returns one element for each page of `text`. Each of `ranges` is {begin, end, className}. */
+export function renderPages(text, ranges) {
+  let end = -1;
+  return text.split("\f").map((pageText, index) => {
+    const begin = end + 1;
+    end = begin + pageText.length;
+    const parts = renderRanges(text, begin, end, ranges);
+    return createElement("section", { ariaLabel: `Page ${index + 1}` }, ...parts);
+  });
+}
+
+export const isPdfName = (fileName) => /\.pdf$/i.test(fileName);
+
+const hasOriginalPages = (entry) => Boolean(entry?.fileId) && isPdfName(entry.name);
+
 export class DocumentViewer {
   #documents = [];
   #shownDocument;
   #ranges = []; // Results of locatePassage, each with a `className`.
 
-  constructor(root) {
+  /** `openFile` takes the `file` and `passage` of openFileViewer. */
+  constructor(root, openFile) {
+    this.openFile = openFile;
     this.element = root.querySelector(".viewer");
     this.find = (selector) => this.element.querySelector(selector);
   }
@@ -47,9 +64,10 @@ export class DocumentViewer {
       const passage = passageText.normalize().split("\n").slice(Math.max(-index, 0)).join("\n");
       const lineOffset = lines.slice(0, Math.max(index, 0)).join("\n").length;
       const begin = Math.max(text.indexOf(passage, lineOffset), lineOffset);
-      const page = text.includes("\f") && `page ${text.slice(0, begin).split("\f").length}`;
+      const pageNumber = text.slice(0, begin).split("\f").length;
+      const page = text.includes("\f") && `page ${pageNumber}`;
       const label = [this.#documents.length > 1 && entry.name, page].filter(Boolean).join(", ");
-      return { document: entry, begin, end: begin + passage.length, label, text: passage };
+      return { document: entry, begin, end: begin + passage.length, label, text: passage, pageNumber };
     }
   }
 
@@ -60,6 +78,11 @@ export class DocumentViewer {
     this.find(".focused")?.scrollIntoView({ block: "center" });
   }
 
+  /** Opens the original of the document `entry`, with `range` marked, if it is a stored PDF. */
+  openOriginal(entry, range) {
+    if (hasOriginalPages(entry)) this.openFile({ id: entry.fileId, name: entry.name }, range);
+  }
+
   #showDocument(shownDocument) {
     const area = this.find(".document-text");
     if (shownDocument !== this.#shownDocument) area.scrollTop = 0;
@@ -68,18 +91,14 @@ export class DocumentViewer {
       const className = entry === shownDocument ? "tab current" : "tab";
       return createButton(entry.name, () => this.#showDocument(entry), className);
     });
+    if (hasOriginalPages(shownDocument)) {
+      tabs.push(createButton("Open the original", () => this.openOriginal(shownDocument), "link open-original"));
+    }
     this.find(".tabs").replaceChildren(...tabs);
     const isSelected = this.#ranges.some(({ className }) => className === "read");
     this.element.classList.toggle("selected", isSelected);
     const text = shownDocument?.text.normalize() ?? "";
     const ranges = this.#ranges.filter((range) => range.document === shownDocument);
-    let end = -1;
-    const pages = text.split("\f").map((pageText, index) => {
-      const begin = end + 1;
-      end = begin + pageText.length;
-      const parts = renderRanges(text, begin, end, ranges);
-      return createElement("section", { ariaLabel: `Page ${index + 1}` }, ...parts);
-    });
-    area.replaceChildren(...pages);
+    area.replaceChildren(...renderPages(text, ranges));
   }
 }

@@ -22,8 +22,8 @@ export function createNotice(kind, ...children) {
 }
 
 /** With `getHtml`, a word processor pastes the text with its formatting. */
-export function createCopyButton(getText, getHtml) {
-  const button = createButton("Copy", async () => {
+export function createCopyButton(getText, getHtml, label = "Copy") {
+  const button = createButton(label, async () => {
     try {
       const contents = { "text/plain": getText(), ...(getHtml && { "text/html": getHtml() }) };
       const blobs = Object.entries(contents).map(([type, text]) => [type, new Blob([text], { type })]);
@@ -32,7 +32,7 @@ export function createCopyButton(getText, getHtml) {
     } catch {
       button.textContent = "The browser refused to copy";
     }
-    setTimeout(() => (button.textContent = "Copy"), 2000);
+    setTimeout(() => (button.textContent = label), 2000);
   });
   button.classList.add("copy");
   return button;
@@ -66,4 +66,49 @@ export function submitOnEnter(textarea) {
     event.preventDefault();
     textarea.form.requestSubmit();
   };
+}
+
+export const createLink = (label, href, className = "") => createElement("a", { href, className }, label);
+
+export const createNoticeArea = () => createElement("div", { role: "alert" });
+
+export const createSubmitButton = (label) => createElement("button", { className: "primary" }, label);
+
+export function createTextInput(label, properties) {
+  return createElement("input", { type: "text", placeholder: label, ariaLabel: label, ...properties });
+}
+
+/** Each of `choices` is [value, text]. */
+export function createSelect(ariaLabel, choices, selectedValue) {
+  const options = choices.map(([value, text]) => new Option(text, value, false, value === selectedValue));
+  return createElement("select", { ariaLabel }, ...options);
+}
+
+/** Empties `notices`, and shows there any error that `run` throws. */
+export async function reportFailure(notices, run) {
+  notices.replaceChildren();
+  try {
+    await run();
+  } catch (error) {
+    notices.replaceChildren(createNotice("error", error.message));
+    notices.scrollIntoView({ block: "nearest" });
+  }
+}
+
+/** Returns a form that ignores submissions while `submit` runs, and shows its error in `notices`. */
+export function createForm(className, notices, submit, ...children) {
+  const form = createElement("form", { className: `toolbar ${className}` }, ...children);
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    if (form.ariaBusy) return;
+    form.ariaBusy = "true";
+    await reportFailure(notices, submit);
+    form.ariaBusy = null;
+  };
+  return form;
+}
+
+/** Copies this page's URL with the fragment that `getHash` returns. */
+export function createCopyLinkButton(getHash) {
+  return createCopyButton(() => new URL(getHash(), location.href).href, undefined, "Copy link");
 }

@@ -32,7 +32,7 @@ function createExportBody(title, turns, footnote) {
   );
 }
 
-function downloadBlob(blob, fileName) {
+export function downloadBlob(blob, fileName) {
   const href = URL.createObjectURL(blob);
   createElement("a", { href, download: fileName }).click();
   URL.revokeObjectURL(href);

@@ -23,3 +23,12 @@ export function formatWait(milliseconds) {
   const seconds = Math.ceil(milliseconds / 1000);
   return seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} minutes`;
 }
+
+export const formatDateTime = (unixMs) =>
+  new Date(unixMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/** `noun` is singular. */
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+export const formatByteCount = (byteCount) =>
+  byteCount < 2 ** 20 ? `${Math.ceil(byteCount / 2 ** 10)} KiB` : `${(byteCount / 2 ** 20).toFixed(1)} MiB`;

@@ -1,17 +1,22 @@
-// The person's stored conversations. Record lists hold no question, so titles are read on demand.
+// A person's or a matter's stored conversations. Record lists hold no question, so titles are read on demand.
 
 import { decodeMetadata, readTurns } from "./conversation_format.js";
 import { ConversationVersions } from "./conversation_versions.js";
-import { createButton, createElement, getElement } from "./dom.js";
+import { createButton, createElement } from "./dom.js";
 import { formatDate } from "./format.js";
+import { formatMatterHash } from "./matter_api.js";
 
 const MAX_TITLE_LENGTH = 100;
 const SEARCH_RETRY_DELAY_MS = 2000;
 
 const isPageRecord = ({ metadata }) => metadata.conversation && metadata.turn_index !== undefined;
 
-/** Returns the URL fragment of the version of conversation `id` that has `recordId`. */
-export const formatConversationHash = (id, recordId) => `#conversation/${id}/${recordId}`;
+/** Returns the URL fragment of the version of conversation `id` that has `recordId`. A shared one has `matterId`. */
+export const formatConversationHash = (id, recordId, matterId) =>
+  matterId ? formatMatterHash(matterId, "conversation", id, recordId) : `#conversation/${id}/${recordId}`;
+
+export const confirmConversationDeletion = (title) =>
+  confirm(`Delete “${title}”, with all its versions and documents, from every machine?`);
 
 /**
  * Returns `conversations`, which are ConversationVersions, and `programRecords`, newest first.
@@ -67,6 +72,7 @@ export async function deleteRecords(client, records, onReply) {
 }
 
 export class HistoryList {
+  authorNames; // By person ID. Set for a matter's conversations.
   // By last record ID: {record, element, details, searchText, isRequested, hasReadFailed}.
   #items = new Map();
   #isComplete = true;
@@ -80,10 +86,10 @@ export class HistoryList {
     }
   });
 
-  /** `onDelete` receives a conversation's ID and title. */
-  constructor(client, onDelete) {
-    Object.assign(this, { client, onDelete });
-    getElement("search").oninput = () => this.#startSearch();
+  /** `onDelete` receives a conversation's ID and title, and is null for a person who only reads. */
+  constructor(client, onDelete, { list, searchInput, searchStatus }) {
+    Object.assign(this, { client, onDelete, list, searchInput, searchStatus });
+    searchInput.oninput = () => this.#startSearch();
   }
 
   /** Lists each version of `conversations`. `currentId` is the last record of the open one. */
@@ -99,7 +105,7 @@ export class HistoryList {
     );
     this.#items = new Map(items.map((item) => [item.record.id, item]));
     this.#isComplete = isComplete;
-    getElement("conversations").replaceChildren(...items.map((item) => item.element));
+    this.list.replaceChildren(...items.map((item) => item.element));
     this.#observer.disconnect();
     for (const { record, element } of items) {
       element.classList.toggle("current", record.id === currentId);
@@ -109,12 +115,12 @@ export class HistoryList {
   }
 
   #startSearch() {
-    if (getElement("search").value.trim()) this.#items.forEach((item) => this.#loadTurns(item));
+    if (this.searchInput.value.trim()) this.#items.forEach((item) => this.#loadTurns(item));
     this.#applySearch();
   }
 
   #applySearch() {
-    const words = getElement("search").value.toLowerCase().split(/\s+/).filter(Boolean);
+    const words = this.searchInput.value.toLowerCase().split(/\s+/).filter(Boolean);
     let matchCount = 0;
     let failureCount = 0;
     for (const { element, searchText, hasReadFailed } of this.#items.values()) {
@@ -125,7 +131,7 @@ export class HistoryList {
     let status = `${matchCount} found${this.#isComplete ? "" : " on the reachable machines"}`;
     if (failureCount > 0) status = `Searching… ${failureCount} could not be read yet.`;
     else if (this.#pendingReadCount > 0) status = "Searching…";
-    getElement("search-status").textContent = words.length > 0 ? status : "";
+    this.searchStatus.textContent = words.length > 0 ? status : "";
     clearTimeout(this.#retryTimer);
     if (words.length > 0 && failureCount > 0 && this.#pendingReadCount === 0) {
       this.#retryTimer = setTimeout(() => this.#startSearch(), SEARCH_RETRY_DELAY_MS);
@@ -160,18 +166,18 @@ export class HistoryList {
   #createItem(record) {
     const { id, metadata, created_unix_ms: creationTime } = record;
     const names = decodeMetadata(metadata).documents.map(({ name }) => name);
-    const details = [formatDate(creationTime), ...names].join(" · ");
+    const details = [formatDate(creationTime), this.authorNames?.get(record.author_id), ...names].filter(Boolean).join(" · ");
     const title = createElement("span", {}, names[0] ?? "Conversation");
     const link = createElement(
       "a",
-      { href: formatConversationHash(metadata.conversation, id) },
+      { href: formatConversationHash(metadata.conversation, id, this.client.matterId) },
       title,
       createElement("span", { className: "muted small", title: details }, details),
     );
     const requestDeletion = () => this.onDelete(metadata.conversation, title.textContent);
     const button = createButton("×", requestDeletion, "link delete");
     button.title = button.ariaLabel = "Delete this conversation";
-    const element = createElement("li", {}, link, button);
+    const element = createElement("li", {}, link, this.onDelete ? button : "");
     element.dataset.recordId = id;
     return { record, element, details, searchText: details.toLowerCase() };
   }

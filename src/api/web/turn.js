@@ -127,6 +127,10 @@ export class Turn {
     this.#updateAndFollow(() => this.find(".evidence").replaceChildren(...evidence.createElements()));
   }
 
+  showSearchHits(elements) {
+    this.#updateAndFollow(() => this.find(".search-hits").replaceChildren(...elements));
+  }
+
   showEvidenceFailure({ message }) {
     const notice = createNotice("warning", `Quotations and sections were not checked. ${message}`);
     this.find(".evidence").replaceChildren(notice);

@@ -31,6 +31,11 @@ export class TurnEvidence {
     this.viewer.highlightRanges([...this.readRanges, ...this.sources], focusedRange);
   }
 
+  #openPassage(range) {
+    this.highlightPassages(range);
+    this.viewer.openOriginal(range.document, range);
+  }
+
   /** Returns the ranges of the citations in `answer`, for renderMarkdown. */
   listCitationRanges(answer) {
     const bytes = new TextEncoder().encode(answer);
@@ -51,7 +56,7 @@ export class TurnEvidence {
     if (!range) return createElement("span", { className }, text);
     const onclick = (event) => {
       event.preventDefault();
-      this.highlightPassages(range);
+      this.#openPassage(range);
     };
     return createElement("a", { className, href: "", title: "Show in the document", onclick }, text);
   }
@@ -88,7 +93,7 @@ export class TurnEvidence {
   createElements() {
     const elements = this.#createCitationNotices();
     const items = this.sources.map((source) => {
-      const button = createButton("", () => this.highlightPassages(source), "source-link");
+      const button = createButton("", () => this.#openPassage(source), "source-link");
       if (source.label) button.append(createElement("strong", {}, source.label), " ");
       button.append(source.text.replace(/\s+/g, " "));
       return createElement("li", {}, button);

@@ -40,4 +40,4 @@ A node skips its turn if another has written the sync's marker since it last loo
 
 ## Timeouts
 
-The library's timeouts bound its waits for a reply, but not every blocked read inside TLS. So the node connects first, and a watchdog shuts the socket down when one operation has taken 5 s. A test pauses slapd to check that.
+OpenLDAP's `ldap_int_tls_start` checks the network timeout only for an asynchronous connection, and otherwise repeats a stalled handshake in a busy loop. So the node connects first, and a watchdog shuts the socket down when one operation has taken 5 s. A test pauses slapd to check that.

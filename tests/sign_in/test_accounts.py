@@ -1,5 +1,6 @@
 """Who can sign in, as which person, and what a change in the directory does to them."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import jsonschema
@@ -232,11 +233,13 @@ def test_no_password_is_stored_or_logged(cluster, directory, tmp_path):
     token = sign_in(node, account.username)["api_key"]
     sign_in(node, account.username, PASSWORD + "2", 401)
     sign_in(node, PASSWORD, account.username, 401)  # Typed into the wrong field.
+    directory.configure_cluster(cluster)
     archive_path = tmp_path / "archive"
     cluster.run_command("backup", "--output", archive_path)
     for path in (*cluster.directory.rglob("*"), cluster.log_path, archive_path):
-        content = path.read_bytes() if path.is_file() else b""
-        assert b"correct horse" not in content and token[:40].encode() not in content, path
+        with contextlib.suppress(IsADirectoryError, FileNotFoundError):  # The nodes still run.
+            content = path.read_bytes()
+            assert b"correct horse" not in content and token[:40].encode() not in content, path
     assert SERVICE_PASSWORD not in cluster.log_path.read_text()
     assert SERVICE_PASSWORD not in cluster.run_command("directory", "show").stdout
     assert account.username.encode() in archive_path.read_bytes()

@@ -133,6 +133,16 @@ def test_loss_of_most_accounts_needs_an_admins_consent(cluster, directory):
     assert [get_key_status(node, token) for token in tokens] == [401, 401, 401, 401, 200]
 
 
+def test_failed_attempts_of_one_address_are_limited(cluster):
+    def try_name(index):
+        body = {"username": f"typo{index}", "password": "wrong"}
+        with cluster.nodes[2].open_url("/v1/sign_in", body, api_key=None) as response:
+            return response.status
+
+    assert {try_name(index) for index in range(100)} == {401}
+    assert 429 in map(try_name, range(100, 300))
+
+
 def test_removal_of_the_directory_suspends_its_sessions(cluster, directory):
     node, account = cluster.nodes[0], directory.create_account()
     token = sign_in(node, account.username)["api_key"]

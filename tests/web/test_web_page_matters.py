@@ -2,6 +2,7 @@
 
 import pytest
 from api_support import build_pdf
+from document_support import encode_image, scan_first_page
 from library_support import LibraryUser
 from local_cluster import wait_until
 from selenium.webdriver.common.keys import Keys
@@ -216,6 +217,38 @@ def test_editor_can_keep_a_conversation_private(page, ana, lease_id):
     page.wait_for_answers(1)
     page.wait_for_text("#conversations", "Rent?")
     assert ana.request_json("GET", "/v1/records", matter_id=ana.matter_id)["data"] == []
+
+
+def test_search_hit_opens_its_page_of_a_scan(page, ana):
+    scan = encode_image(scan_first_page(build_pdf([PARKING_CLAUSE])), "PDF")
+    ana.upload_file(ana.create_matter("Scans"), scan, filename="scan.pdf")
+    ana.upload_file(ana.matter_id, f"Müller insures the roof. {MARKUP}".encode())
+    open_page(page, ana, "matters")
+    page.find(".search-form input").send_keys("bicycles in the courtyard", Keys.ENTER)
+    page.find(".hits button").click()
+    assert_first_line_is_marked(page)
+    assert page.get_texts(".hits a")[0] == "Scans"
+
+    open_page(page, ana, f"matter/{ana.matter_id}/search")
+    page.find(".search-form input").send_keys("roof bicycles", Keys.ENTER)
+    page.find(".hits button").click()
+    page.wait_for_text(".file-content .focused", f"Müller insures the roof. {MARKUP}")
+    assert page.get_texts(".hits button") == ["a.txt, page 1"]
+
+
+def test_search_answers_a_question_over_the_matter(page, ana, lease_id):
+    open_page(page, ana, f"matter/{ana.matter_id}")
+    page.find(".ask-matter").click()
+    page.find(".search-hint")
+    page.ask_question("How many bicycles may the Tenant park?")
+    page.wait_for_answers(1)
+    page.browser.refresh()
+    page.find(".source-link")
+    page.ask_question("In which courtyard?")
+    page.find(".turn:nth-child(2) .source-link").click()
+    assert_first_line_is_marked(page)
+    assert page.get_texts(".source-link strong")[0] == "lease.pdf, page 2"
+    assert page.get_texts(".question")[0] == "How many bicycles may the Tenant park?"
 
 
 def test_passage_is_aligned_despite_the_notation(cluster, page):

@@ -243,7 +243,7 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     if (type !== "drop" || !conversation) return;
     const uploadZone = document.querySelector("main:not([hidden]) .upload-zone");
     if (uploadZone) return void uploadZone.uploadDroppedFiles(event.dataTransfer);
-    if (getElement("chat-view").hidden) showNewConversation();
+    if (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility()) showNewConversation();
     for (const file of event.dataTransfer.files) conversation.attachments.attachFile(file);
     conversation.input.focus();
   });

@@ -3,7 +3,7 @@
 import { Attachments, LENGTH_ERROR_CODES } from "./attachments.js";
 import { generateId, waitForDelay } from "./client.js";
 import { buildMessage, decodeMetadata, encodeMetadata, readTurns } from "./conversation_format.js";
-import { ConversationMatter, createHitElements, findSearchHits } from "./conversation_matter.js";
+import { ConversationMatter } from "./conversation_matter.js";
 import { DocumentViewer } from "./document_viewer.js";
 import { createElement, createNotice, getElement, submitOnEnter } from "./dom.js";
 import { exportConversation, exportTurn } from "./export.js";
@@ -12,6 +12,7 @@ import { openFileViewer } from "./file_viewer.js";
 import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
 import { RecordClient } from "./matter_api.js";
+import { createHitElements, createSearchEvidence, findSearchHits } from "./search_evidence.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
@@ -295,10 +296,11 @@ export class Conversation {
   async #loadEvidence(turn, response) {
     const hits = findSearchHits(response);
     if (hits) turn.showSearchHits(createHitElements(this.client.client, hits));
-    if (!this.#hasDocuments(turn)) return;
+    if (!this.#hasDocuments(turn) && !hits?.length) return;
     try {
       const path = `/v1/records/${turn.responseId}/sources?limit=${SOURCE_COUNT}`;
-      turn.showEvidence(new TurnEvidence(await this.#readJson(path), this.viewer));
+      const reply = await this.#readJson(path);
+      turn.showEvidence(hits ? createSearchEvidence(this.client.client, hits, reply) : new TurnEvidence(reply, this.viewer));
       if (turn === this.#turns.at(-1)) turn.evidence.highlightPassages();
     } catch (error) {
       turn.showEvidenceFailure(error);

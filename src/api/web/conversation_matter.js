@@ -1,9 +1,8 @@
 // The matter that a conversation is about: whether its members share the conversation, and whether
 // each question searches its files.
 
-import { createButton, createCopyLinkButton, createElement, createLink, createNotice } from "./dom.js";
+import { createCopyLinkButton, createElement, createLink } from "./dom.js";
 import { formatMatterHash, getMatterName, readMatter } from "./matter_api.js";
-import { describeHit, openHit } from "./matter_search.js";
 
 export class ConversationMatter {
   #sharingCheckbox = createElement("input", { type: "checkbox", className: "share" });
@@ -52,19 +51,4 @@ export class ConversationMatter {
     const { id, usesSearch } = this.settings;
     return usesSearch ? { tools: [{ type: "file_search", vector_store_ids: [id] }] } : {};
   }
-}
-
-/** Returns the results of the file_search call of `response`, or undefined if it has none. */
-export const findSearchHits = (response) => response.output?.find(({ type }) => type === "file_search_call")?.results;
-
-/** Returns the notice and the sources of an answer from the search results `hits`. */
-export function createHitElements(client, hits) {
-  if (hits.length === 0) return [createNotice("warning", "The search found no passage, so this answer is not from the matter's files.")];
-  const items = hits.map((hit) => {
-    const button = createButton("", () => openHit(client, hit), "source-link");
-    button.append(createElement("strong", {}, describeHit(hit)), " ", hit.text.replace(/\s+/g, " "));
-    return createElement("li", {}, button);
-  });
-  const text = "Of the matter's files, the model read only these passages. For a summary or a complete list, select files and click Ask.";
-  return [createNotice("info", text), createElement("ul", { className: "sources" }, ...items)];
 }

@@ -51,7 +51,9 @@ function createResults(client, reply, query, matters) {
 export function createSearchPanel(client, path, label, matters) {
   const input = createTextInput(label, { type: "search", required: true });
   const results = createElement("div", { className: "search-results" });
-  const form = createElement("form", { className: "search-form toolbar" }, input, createSubmitButton("Search"));
+  const wordsOnly = createElement("input", { type: "checkbox", onchange: () => input.value && form.requestSubmit() });
+  const wordsOnlyLabel = createElement("label", { className: "checkbox small" }, wordsOnly, "Words only, not meaning");
+  const form = createElement("form", { className: "search-form toolbar" }, input, wordsOnlyLabel, createSubmitButton("Search"));
   let controller = new AbortController();
   input.oninput = () => {
     if (input.value) return;
@@ -66,6 +68,7 @@ export function createSearchPanel(client, path, label, matters) {
     results.replaceChildren(createElement("p", { className: "muted small" }, "Searching…"));
     try {
       const body = { query, max_num_results: MAX_HIT_COUNT, allow_incomplete: true };
+      if (wordsOnly.checked) body.ranking_options = { ranker: "none" };
       results.replaceChildren(...createResults(client, await client.requestJson("POST", path, body, signal), query, matters));
     } catch (error) {
       if (!signal.aborted) results.replaceChildren(createNotice("error", error.message));

@@ -1,0 +1,41 @@
+// What supports an answer over a matter: the passages that its search found, and its checked citations.
+
+import { createButton, createElement, createNotice } from "./dom.js";
+import { describeHit, openHit } from "./matter_search.js";
+import { TurnEvidence } from "./turn_evidence.js";
+
+const collapseSpaces = (text) => text.replace(/\s+/g, " ").normalize();
+
+/** Returns the results of the file_search call of `response`, or undefined if it has none. */
+export const findSearchHits = (response) => response.output?.find(({ type }) => type === "file_search_call")?.results;
+
+/** Returns the notice and the sources of an answer from the search results `hits`. */
+export function createHitElements(client, hits) {
+  if (hits.length === 0) return [createNotice("warning", "The search found no passage, so this answer is not from the matter's files.")];
+  const items = hits.map((hit) => {
+    const button = createButton("", () => openHit(client, hit), "source-link");
+    button.append(createElement("strong", {}, describeHit(hit)), " ", collapseSpaces(hit.text));
+    return createElement("li", {}, button);
+  });
+  const text = "Of the matter's files, the model read only these passages. For a summary or a complete list, select files and click Ask.";
+  return [createNotice("info", text), createElement("ul", { className: "sources" }, ...items)];
+}
+
+/** Returns a TurnEvidence whose `citations`, from GET /v1/records/ID/sources, link to `hits`. */
+export function createSearchEvidence(client, hits, { citations }) {
+  // The prompt has only excerpts, so the page of a location is that of its hit.
+  const locateInHits = ({ origin, file, text }) => {
+    const isMatch = (hit) => text && hit.filename === file && collapseSpaces(hit.text).includes(collapseSpaces(text));
+    const matches = hits.filter(isMatch);
+    // A short text, such as a number, can be part of another one in a second hit.
+    return matches.length === 1 ? { origin, file, page: matches[0].page, hit: matches[0] } : { origin, file };
+  };
+  const locatedCitations = citations.map(({ match, locations, ...citation }) => ({
+    ...citation,
+    match: match && locateInHits(match),
+    locations: locations.map(locateInHits),
+  }));
+  const viewer = { locatePassage: ({ hit }) => hit, highlightRanges() {}, openOriginal: (_, hit) => openHit(client, hit) };
+  // Here the model sees the page numbers, which the check takes for those of a whole document.
+  return new TurnEvidence({ citations: locatedCitations.filter(({ type }) => type !== "page"), data: [] }, viewer);
+}

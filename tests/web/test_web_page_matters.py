@@ -37,6 +37,15 @@ window.fetch = async (url, options) => {
   return isHeld ? new Promise((_, reject) => heldReplies.push(reject)) : response;
 };
 """
+CITATION_SCRIPT = """
+const { Turn } = await import("/assets/turn.js");
+const { createSearchEvidence } = await import("/assets/search_evidence.js");
+const [answer, hits, citations] = arguments;
+const turn = new Turn("Rent?", {});
+turn.appendText(answer);
+turn.showEvidence(createSearchEvidence(null, hits, { citations }));
+return [".answer", ".evidence"].map((selector) => turn.find(selector).textContent);
+"""
 # Repeats the only file of a list.
 LONG_LIST_SCRIPT = """
 const innerFetch = window.fetch;
@@ -233,7 +242,7 @@ def test_search_hit_opens_its_page_of_a_scan(page, ana):
     page.find(".search-form input").send_keys("roof bicycles", Keys.ENTER)
     page.find(".hits button").click()
     page.wait_for_text(".file-content .focused", f"Müller insures the roof. {MARKUP}")
-    assert page.get_texts(".hits button") == ["a.txt, page 1"]
+    assert page.get_texts(".hits button") == ["a.txt"]
 
 
 def test_search_answers_a_question_over_the_matter(page, ana, lease_id):
@@ -249,6 +258,18 @@ def test_search_answers_a_question_over_the_matter(page, ana, lease_id):
     assert_first_line_is_marked(page)
     assert page.get_texts(".source-link strong")[0] == "lease.pdf, page 2"
     assert page.get_texts(".question")[0] == "How many bicycles may the Tenant park?"
+
+
+def test_citation_of_a_search_answer_has_the_page_of_its_hit(cluster, page):
+    page.browser.get(cluster.nodes[0].url)
+    hits = [{"filename": f"{n}.pdf", "page": n, "text": "Rent is\n$5."} for n in (4, 7)]
+    location = {"origin": "text", "file": "7.pdf", "text": "$5"}
+    citations = [
+        {"text": "$5", "answer_offset": 0, "match": location, "locations": [location]},
+        {"text": "$6", "answer_offset": 6, "match": None, "locations": []},
+    ]
+    texts = page.browser.execute_script(CITATION_SCRIPT, "$5 or $6", hits, citations)
+    assert texts == ["$5 [7.pdf, page 7] or $6", "Not found in the document: $6"]
 
 
 def test_passage_is_aligned_despite_the_notation(cluster, page):

@@ -133,7 +133,7 @@ async function showView() {
     getElement(`${other}-view`).hidden = other !== view;
   }
   for (const link of getElement("view-links").querySelectorAll("a")) {
-    link.classList.toggle("current", link.hash === `#${view}`);
+    link.classList.toggle("current", link.hash === `#${matterId ? "matters" : view}`);
   }
   viewController.abort();
   const { signal } = (viewController = new AbortController());
@@ -241,7 +241,7 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     event.preventDefault();
     document.body.classList.toggle("dragging", type === "dragover");
     if (type !== "drop" || !conversation) return;
-    const uploadZone = document.querySelector("main:not([hidden]) .upload-zone");
+    const uploadZone = document.querySelector("main:not([hidden]) .upload-zone:not([inert])");
     if (uploadZone) return void uploadZone.uploadDroppedFiles(event.dataTransfer);
     if (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility()) showNewConversation();
     for (const file of event.dataTransfer.files) conversation.attachments.attachFile(file);

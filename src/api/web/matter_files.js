@@ -1,6 +1,7 @@
 // A matter's files. All of them are in memory for the filter, and one page of rows is in the DOM.
 
 import { waitForDelay } from "./client.js";
+import { isPdfName } from "./document_viewer.js";
 import { createButton, createElement, createIncompleteListNotices, createNoticeArea, createRow } from "./dom.js";
 import { createSelect, createTable, createTextInput, reportFailure } from "./dom.js";
 import { openFileViewer } from "./file_viewer.js";
@@ -116,7 +117,7 @@ class FileList {
     return createRow([
       this.#createCheckbox(`Select ${path}`, [file]),
       name,
-      isFailed(file) ? "–" : formatCount(file.page_count),
+      file.page_count > (isPdfName(file.filename) ? 0 : 1) ? formatCount(file.page_count) : "–",
       formatByteCount(file.bytes),
       formatDateTime(1000 * file.created_at),
     ]);

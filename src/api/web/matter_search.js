@@ -1,12 +1,14 @@
 // A search of the files' text, and the passages that it finds.
 
+import { isPdfName } from "./document_viewer.js";
 import { createButton, createElement, createLink, createNotice, createSubmitButton, createTextInput } from "./dom.js";
 import { openFileViewer } from "./file_viewer.js";
 import { formatQuantity } from "./format.js";
 import { formatMatterHash, getFilePath, getMatterName } from "./matter_api.js";
 
 const MAX_HIT_COUNT = 50;
-const MIN_MARKED_WORD_LENGTH = 4;
+const MIN_MARKED_WORD_LENGTH = 3;
+const UNMARKED_WORDS = ["and", "are", "for", "the"];
 
 /** `hit` is a result of a search or of a file_search call. */
 export function openHit(client, hit) {
@@ -14,12 +16,15 @@ export function openHit(client, hit) {
   openFileViewer(client, { id: hit.file_id, name: hit.filename }, passage);
 }
 
-export const describeHit = (hit) => `${getFilePath(hit)}, page ${hit.page}`;
+// The text of most other formats has no page breaks.
+export const describeHit = (hit) => getFilePath(hit) + (hit.page > 1 || isPdfName(hit.filename) ? `, page ${hit.page}` : "");
 
 const splitWords = (text) => text.split(/([\p{L}\p{N}]+)/u);
 
 function markQueryWords(text, query) {
-  const queryWords = splitWords(query.toLowerCase()).filter((word) => word.trim().length >= MIN_MARKED_WORD_LENGTH);
+  const queryWords = splitWords(query.toLowerCase()).filter(
+    (word) => word.trim().length >= MIN_MARKED_WORD_LENGTH && !UNMARKED_WORDS.includes(word),
+  );
   return splitWords(text).map((word) =>
     queryWords.some((queryWord) => word.toLowerCase().startsWith(queryWord)) ? createElement("mark", {}, word) : word,
   );

@@ -83,7 +83,8 @@ export async function showMatter(root, client, account, signal) {
   const reloadView = () => signal.aborted || showMatter(root, client, account, signal);
   let heading = [createLink("‹ Matters", "#matters", "small")];
   let content = [];
-  // The previous content stays until the new one has arrived, but accepts no input.
+  // This matter's previous tab stays until the new one has arrived, but accepts no input.
+  if (root.querySelector(".ask-matter")?.hash !== formatMatterHash(matterId, "ask")) root.replaceChildren();
   for (const element of root.children) element.inert = true;
   await reportFailure(notices, async () => {
     const matter = await readMatter(client, matterId, signal);

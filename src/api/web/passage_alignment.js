@@ -7,6 +7,7 @@ const EDIT_PENALTY = 1;
 const MIN_RUN_TOKEN_COUNT = 3;
 const MAX_RUN_COUNT = 12;
 const MIN_MATCHED_SHARE = 0.5;
+const MAX_BASELINE_SHIFT_SHARE = 0.2;
 const MAX_PASSAGE_TOKEN_COUNT = 600;
 const MAX_PAGE_TOKEN_COUNT = 10000;
 // A script without spaces has one token for each character.
@@ -66,8 +67,8 @@ export function mergeLineBoxes(words) {
   const boxes = [];
   for (const { left, top, right, bottom } of words) {
     const box = boxes.at(-1);
-    const centerY = (top + bottom) / 2;
-    if (box && box.top <= centerY && centerY <= box.bottom) {
+    // A skewed line gets several boxes.
+    if (box && Math.abs(bottom - box.bottom) <= MAX_BASELINE_SHIFT_SHARE * (bottom - top)) {
       Object.assign(box, { left: Math.min(box.left, left), right: Math.max(box.right, right) });
     } else {
       boxes.push({ left, top, right, bottom });

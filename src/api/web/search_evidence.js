@@ -17,7 +17,7 @@ export function createHitElements(client, hits) {
     button.append(createElement("strong", {}, describeHit(hit)), " ", collapseSpaces(hit.text));
     return createElement("li", {}, button);
   });
-  const text = "Of the matter's files, the model read only these passages. For a summary or a complete list, select files and click Ask.";
+  const text = "The model read only these passages. To have whole files read, select them in the matter.";
   return [createNotice("info", text), createElement("ul", { className: "sources" }, ...items)];
 }
 

@@ -8,6 +8,8 @@
 #include <splash/SplashBitmap.h>
 
 #include <cmath>
+#include <complex>
+#include <numbers>
 
 #include "documents/converter/pdf/pdf_text.h"
 
@@ -72,18 +74,28 @@ std::vector<PageWord> ListTextWords(PDFDoc& pdf, int page_number, double pixels_
 
 Result<std::vector<PageWord>> RecognizeWords(PDFDoc& pdf, int page_number,
                                              double pixels_per_point) {
-  const auto render_page = [&](int) {
-    const int resolution = ChooseOcrResolution(pdf, page_number);
-    Image image(pixConvertRGBToLuminance(RenderColorImage(pdf, page_number, resolution).get()));
-    if (image) pixSetResolution(image.get(), resolution, resolution);
-    return image;
-  };
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<OcrPage> pages, RecognizePages(1, render_page));
+  const int resolution = ChooseOcrResolution(pdf, page_number);
+  const Image image(pixConvertRGBToLuminance(RenderColorImage(pdf, page_number, resolution).get()));
+  if (!image) throw std::bad_alloc();
+  pixSetResolution(image.get(), resolution, resolution);
+  // RecognizePages would rotate the image in the same way, but does not return the angle.
+  float skew_degrees = 0;
+  Image deskewed(pixFindSkewAndDeskew(image.get(), /*redsearch=*/0, &skew_degrees, nullptr));
+  const auto inverse_rotation =
+      std::polar(1.0, deskewed == image ? 0 : -skew_degrees * std::numbers::pi / 180);
+  const auto page_center =
+      std::complex<double>(pixGetWidth(image.get()), pixGetHeight(image.get())) *
+      (kPointsPerInch / resolution / 2);
+  const auto take_image = [&](int) { return std::move(deskewed); };
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<OcrPage> pages, RecognizePages(1, take_image));
   std::vector<PageWord> words;
   if (pages.front().is_rotated) return words;
   for (const Word& word : pages.front().content.words) {
-    Rectangle box = word.box;
-    box.bottom += kDescentEm * word.font_size;
+    const auto offset = std::complex(word.box.GetCenterX(), word.box.GetCenterY()) - page_center;
+    const auto shift = offset * inverse_rotation - offset;
+    const Rectangle box{word.box.left + shift.real(), word.box.top + shift.imag(),
+                        word.box.right + shift.real(),
+                        word.box.bottom + shift.imag() + kDescentEm * word.font_size};
     words.push_back(ScaleWord(word.text, box, pixels_per_point));
   }
   return words;

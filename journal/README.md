@@ -152,6 +152,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [The HTTP API](http-api.md)
 - [Parsing off the I/O threads](request-parsing.md)
 - [The page, `ask` and citations](page-and-citations.md)
+- [A source on its original PDF page](original-pages.md)
 - [Converting documents](document-conversion.md)
 - [Reading a PDF from its drawing](pdf-layout.md)
 - [OCR and other formats inside the sandbox](ocr-and-office-formats.md)

@@ -19,11 +19,12 @@ export function openHit(client, hit) {
 // The text of most other formats has no page breaks.
 export const describeHit = (hit) => getFilePath(hit) + (hit.page > 1 || isPdfName(hit.filename) ? `, page ${hit.page}` : "");
 
+// The odd elements are words, and the even ones what separates them.
 const splitWords = (text) => text.split(/([\p{L}\p{N}]+)/u);
 
 function markQueryWords(text, query) {
   const queryWords = splitWords(query.toLowerCase()).filter(
-    (word) => word.trim().length >= MIN_MARKED_WORD_LENGTH && !UNMARKED_WORDS.includes(word),
+    (word, index) => index % 2 === 1 && word.length >= MIN_MARKED_WORD_LENGTH && !UNMARKED_WORDS.includes(word),
   );
   return splitWords(text).map((word) =>
     queryWords.some((queryWord) => word.toLowerCase().startsWith(queryWord)) ? createElement("mark", {}, word) : word,

@@ -155,6 +155,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A source on its original PDF page](original-pages.md)
 - [Converting documents](document-conversion.md)
 - [Reading a PDF from its drawing](pdf-layout.md)
+- [The request for one cell of a review table](review-cells.md)
+- [Who runs a review, and where its state is](review-runs.md)
 - [OCR and other formats inside the sandbox](ocr-and-office-formats.md)
 
 ## Bugs

@@ -42,7 +42,10 @@ class LibraryUser:
 
     def validate_reply(self, method, path, reply):
         path = path.partition("?")[0]
-        if not re.match("/v1/(files|vector_stores|search|embeddings|people|admin/orphaned)", path):
+        if not re.match(
+            "/v1/(checklists|files|reviews|vector_stores|search|embeddings|people|admin/orphaned)",
+            path,
+        ):
             return
         (success,) = [
             operations[method.lower()]["responses"]["200"]

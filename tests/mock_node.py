@@ -45,6 +45,8 @@ class MockHandler(BaseHTTPRequestHandler):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             server.requests.append((self.command, self.path, self.headers, body))
             steps = server.scripts.pop(0)
+            if callable(steps):
+                steps = steps(body)
         for step in steps:
             if step == "freeze":
                 server.is_frozen = True
@@ -70,7 +72,10 @@ class MockHandler(BaseHTTPRequestHandler):
 
 @contextlib.contextmanager
 def run_mock_nodes():
-    """Yields a function that starts a node with one script for each request."""
+    """Yields a function that starts a node with one script for each request.
+
+    A script can be a function that returns the steps for the request's body.
+    """
     servers = []
 
     def start_server(*scripts, tls_context=None):

@@ -20,13 +20,6 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr std::chrono::seconds kProgressInterval(2);
 
-// A control character from the model or a document could otherwise drive the terminal.
-std::string RemoveControlCharacters(std::string text) {
-  std::erase_if(text,
-                [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; });
-  return text;
-}
-
 std::string FormatTextOnOneLine(const json& object) {
   return boost::algorithm::trim_fill_copy(RemoveControlCharacters(object.at("text")), " ");
 }
@@ -89,6 +82,12 @@ void PrintCitations(const json& citations, bool is_quiet) {
 }
 
 }  // namespace
+
+std::string RemoveControlCharacters(std::string text) {
+  std::erase_if(text,
+                [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; });
+  return text;
+}
 
 void AnswerPrinter::PrintChunk(const json& chunk) {
   if (!first_token_time_) first_token_time_ = Clock::now();

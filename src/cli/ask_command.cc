@@ -13,6 +13,7 @@
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/failover_client.h"
+#include "cli/sectioned_answer.h"
 #include "documents/document.h"
 
 namespace seqsplit {
@@ -124,6 +125,10 @@ Status AskQuestion(const AskOptions& options) {
        .on_longer_deadline = std::bind_front(&AnswerPrinter::PrintLongerDeadline, &printer),
        .on_progress = std::bind_front(&AnswerPrinter::PrintProgress, &printer)});
   printer.PrintEnd();
+  // With a token limit, that limit can be the cause of the refusal, and the steps would ignore it.
+  if (!node_url && node_url.error().code == ErrorCode::kLimitExceeded &&
+      printer.GetResponseId().empty() && !options.min_tokens && !options.max_tokens)
+    return PrintSectionedAnswer(failover, documents, options.arguments.question, options.print);
   if (!node_url && node_url.error().code == ErrorCode::kDeadlineUnreachable) {
     return MakeError(node_url.error().code, "{} with the option --deadline-ms",
                      node_url.error().message);

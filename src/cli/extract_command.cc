@@ -15,6 +15,7 @@ using nlohmann::json;
 // Two documents are in prefill while the answers to the others are decoded.
 constexpr int kJobCountPerNode = 4;
 constexpr int kMaxJobCount = 64;
+constexpr int kMaxOpenRequestCount = 64;  // A node refuses further flex requests of one person.
 
 struct ExtractOptions {
   DirectoryOptions directory;
@@ -30,7 +31,8 @@ Result<FieldSchema> ReadSchema(const ExtractOptions& options) {
 }
 
 Result<std::string> StreamAnswerText(const FailoverOptions& failover, const std::string& model_hash,
-                                     const json& request) {
+                                     ModelRequest request) {
+  request["store"] = false;
   std::string text;
   std::string answer_model_hash = model_hash;
   const auto append_content = [&](const json& chunk) {
@@ -49,7 +51,7 @@ Result<std::string> StreamAnswerText(const FailoverOptions& failover, const std:
 
 // After an outage, an unstored answer has expired, or the request has passed its retry timeout.
 Result<std::string> GenerateAnswer(const FailoverOptions& failover, const std::string& model_hash,
-                                   const json& request) {
+                                   const ModelRequest& request) {
   Result<std::string> text = StreamAnswerText(failover, model_hash, request);
   if (text ||
       (text.error().code != ErrorCode::kNotFound && text.error().code != ErrorCode::kUnavailable))
@@ -67,6 +69,9 @@ Status RunExtraction(ExtractOptions options, const ClusterEndpoints& endpoints) 
                             ListFailoverUrls(endpoints, failover.retry_timeout));
   options.directory.job_count = options.job_count.value_or(
       std::min(kJobCountPerNode * static_cast<int>(failover.node_urls.size()), kMaxJobCount));
+  options.directory.job_count =
+      std::min<int>(options.directory.job_count,
+                    kMaxOpenRequestCount / std::max<int>(schema.GetNames().size(), 1));
   SEQSPLIT_ASSIGN_OR_RETURN(
       const std::vector<ResultRow> rows,
       ExtractDirectory(schema, options.directory,

@@ -71,7 +71,8 @@ AttemptFailure ParseRefusal(const std::string& url, const HttpClientReply& reply
 
 class FailoverStream {
  public:
-  FailoverStream(const FailoverOptions& options, json body, const StreamObserver& observer)
+  FailoverStream(const FailoverOptions& options, nlohmann::ordered_json body,
+                 const StreamObserver& observer)
       : options_(options), body_(std::move(body)), observer_(observer) {
     for (std::string& url : urls_) {
       if (url.ends_with('/')) url.pop_back();
@@ -127,9 +128,9 @@ class FailoverStream {
     HttpClientRequest request{.api_key = options_.api_key, .ca_file = options_.ca_file};
     if (response_id_.empty()) {
       request.method = "POST";
-      request.url = node_url + "/v1/chat/completions";
+      request.url = node_url + options_.path;
       request.headers = {"Idempotency-Key: " + idempotency_key_};
-      request.body = SerializeJson(body_);
+      request.body = body_.dump(-1, ' ', false, json::error_handler_t::replace);
     } else {
       request.url = fmt::format("{}/v1/streams/{}?starting_after={}", node_url, response_id_,
                                 next_token_index_ - 1);
@@ -187,6 +188,7 @@ class FailoverStream {
       HandleTokenChunk(chunk);
     } else if (end_chunks_.insert(chunk).second) {
       observer_.on_chunk(chunk);
+      progress_time_ = Clock::now();
     }
   } catch (const json::exception&) {
     stream_failure_ = {"a node sent a malformed event"};
@@ -223,7 +225,7 @@ class FailoverStream {
   }
 
   const FailoverOptions& options_;
-  json body_;
+  nlohmann::ordered_json body_;
   const StreamObserver& observer_;
   const std::string idempotency_key_ = EncodeHex(GenerateRandomBytes(16));
   std::minstd_rand random_{std::random_device()()};
@@ -241,7 +243,8 @@ class FailoverStream {
 
 }  // namespace
 
-Result<std::string> StreamChatCompletion(const FailoverOptions& options, json request_body,
+Result<std::string> StreamChatCompletion(const FailoverOptions& options,
+                                         nlohmann::ordered_json request_body,
                                          const StreamObserver& observer) {
   request_body["stream"] = true;
   return FailoverStream(options, std::move(request_body), observer).Run();

@@ -15,6 +15,8 @@ struct FailoverOptions {
   std::vector<std::string> node_urls;  // The first is tried first. Not empty.
   std::string api_key;
   std::filesystem::path ca_file;
+  // Another route must be safe to repeat, and must repeat its events unchanged.
+  std::string path = "/v1/chat/completions";
   // Retries end once this long has passed since the start, the last token or the last progress.
   // A paused stream ends then too if its node is cut off, and else after ten times as long, because
   // a context can take minutes to rebuild.
@@ -38,7 +40,7 @@ struct StreamObserver {
 // refusal is retried after its Retry-After. Any other refusal is returned with the server's
 // message. Returns the URL of the node that ended the stream.
 Result<std::string> StreamChatCompletion(const FailoverOptions& options,
-                                         nlohmann::json request_body,
+                                         nlohmann::ordered_json request_body,
                                          const StreamObserver& observer);
 
 }  // namespace seqsplit

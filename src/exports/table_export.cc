@@ -181,4 +181,11 @@ Result<std::string> FormatTableAsDocx(const TableRows& rows) {
   return FormatDocx(blocks);
 }
 
+Result<std::string> FormatTable(std::string_view format, const TableRows& rows) {
+  if (format == "csv") return FormatTableAsCsv(rows);
+  if (format == "xlsx") return FormatTableAsXlsx(rows);
+  if (format == "docx") return FormatTableAsDocx(rows);
+  return MakeError(ErrorCode::kInvalidArgument, "Parameter 'format' must be csv, docx or xlsx.");
+}
+
 }  // namespace seqsplit

@@ -23,4 +23,7 @@ Result<std::string> FormatTableAsXlsx(const TableRows& rows);
 // Fails with kLimitExceeded for more columns than a Word table has.
 Result<std::string> FormatTableAsDocx(const TableRows& rows);
 
+// `format` is "csv", "xlsx" or "docx". Fails with kInvalidArgument for any other.
+Result<std::string> FormatTable(std::string_view format, const TableRows& rows);
+
 }  // namespace seqsplit

@@ -21,7 +21,7 @@ using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
 // Changes when the same answers give other results, so that those files are read again.
-constexpr char kResultKeySuffix[] = "-3";
+constexpr char kResultKeySuffix[] = "-4";
 constexpr std::chrono::seconds kOutputInterval(5);
 constexpr std::string_view kProgressSuffix = ".progress";
 
@@ -80,9 +80,10 @@ class DirectoryRun {
 
  private:
   std::string ComputeResultKey(const std::string& bytes) const {
-    return EncodeHex(Sha256()
-                         .Update(schema_.BuildRequest("").dump())
-                         .Update(options_.conversion.text_encoding)
+    Sha256 hash;
+    for (const std::string& name : schema_.GetNames())
+      hash.Update(schema_.BuildRequest(name, {}).dump());
+    return EncodeHex(hash.Update(options_.conversion.text_encoding)
                          .Update(options_.model_hash)
                          .Update(bytes)
                          .Finish());
@@ -133,6 +134,10 @@ class DirectoryRun {
       result["warnings"].push_back("The model found no value. Small models can overlook them.");
     }
     for (const std::string& name : schema_.GetNames()) {
+      if (fields->at(name).at("status") == "unsupported") {
+        result["warnings"].push_back(
+            fmt::format("No passage confirms the value of '{}'. Check it.", name));
+      }
       if (fields->at(name).contains("is_merged")) {
         result["warnings"].push_back(fmt::format(
             "The document exceeds the context limit, so '{}' joins the lists of its parts. An item "

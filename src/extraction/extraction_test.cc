@@ -15,7 +15,15 @@ FieldSchema MakeSchema(const std::vector<std::string>& fields) {
   return FieldSchema::ParseFieldList(fields).value();
 }
 
-std::string GetPrompt(const json& request) { return request["messages"][0]["content"]; }
+std::string GetPrompt(const ModelRequest& request) { return request["messages"].dump(); }
+
+// Passes the requests for values to `generate_value`, and answers the others with `verdict`.
+AnswerGenerator AddVerdicts(const AnswerGenerator& generate_value,
+                            const std::string& verdict = "Yes") {
+  return [=](const ModelRequest& request) -> Result<std::string> {
+    return request.contains("response_format") ? generate_value(request) : verdict;
+  };
+}
 
 TEST(FieldSchemaTest, KeepsTheOrderDescriptionsAndDefinitionsOfASchema) {
   const FieldSchema schema = FieldSchema::ParseJsonSchema(R"({
@@ -24,11 +32,14 @@ TEST(FieldSchemaTest, KeepsTheOrderDescriptionsAndDefinitionsOfASchema) {
       "required": ["landlord"], "$defs": {"Party": {"type": "string"}}})")
                                  .value();
   EXPECT_THAT(schema.GetNames(), ElementsAre("rent", "landlord"));
-  const json answer = schema.BuildRequest("Lease")["response_format"]["json_schema"]["schema"];
-  EXPECT_EQ(answer["properties"]["rent"]["properties"]["value"]["anyOf"][0]["description"],
+  const auto get_answer_schema = [&](const std::string& name) {
+    return schema.BuildRequest(name, {.text = "Lease"})["response_format"]["json_schema"]["schema"];
+  };
+  EXPECT_EQ(get_answer_schema("rent")["properties"]["value"]["anyOf"][0]["description"],
             "In euros");
-  EXPECT_EQ(answer["properties"]["landlord"]["properties"]["value"]["$ref"], "#/$defs/Party");
-  EXPECT_TRUE(answer["$defs"].contains("Party"));
+  EXPECT_EQ(get_answer_schema("rent")["properties"].begin().key(), "verbatim_quote");
+  EXPECT_EQ(get_answer_schema("landlord")["properties"]["value"]["$ref"], "#/$defs/Party");
+  EXPECT_TRUE(get_answer_schema("landlord")["$defs"].contains("Party"));
 }
 
 TEST(FieldSchemaTest, RejectsMalformedFields) {
@@ -41,31 +52,62 @@ TEST(FieldExtractionTest, GivesAPageOnlyForTextThatTheDocumentHas) {
   const std::string document =
       "Acme GmbH is the landlord.\fThe rent is EUR 900\na month.\f"
       "This lease and all disputes about it are governed by the laws of Austria.";
-  const json fields =
-      ExtractFields(
-          MakeSchema({"rent", "law", "landlord", "term", "deposit"}), document,
-          [](const json&) {
-            return R"({"rent": {"verbatim_quote": "the rent is EUR 900 a month", "value": "900"},
-            "law": {"verbatim_quote": "This lease and all disputes about it are governed by the la", "value": "Austria"},
-            "landlord": {"verbatim_quote": "invented", "value": "Acme GmbH"},
-            "term": {"verbatim_quote": "The term is ten years", "value": "10 years"},
-            "deposit": {"verbatim_quote": "The rent", "value": null}})";
-          })
-          .value();
-  EXPECT_EQ(fields["rent"],
-            json({{"value", "900"}, {"page", 2}, {"quote", "The rent is EUR 900\na month"}}));
+  const json answers = json::parse(R"({
+      "rent": {"verbatim_quote": "the rent is EUR 900 a month", "value": "900"},
+      "law": {"verbatim_quote": "This lease and all disputes about it are governed by the la", "value": "Austria"},
+      "landlord": {"verbatim_quote": "invented", "value": "Acme GmbH"},
+      "term": {"verbatim_quote": "The term is ten years", "value": "10 years"},
+      "deposit": {"verbatim_quote": "The rent", "value": null}})");
+  const auto generate_value = [&](const ModelRequest& request) {
+    for (const auto& [name, answer] : answers.items()) {
+      if (GetPrompt(request).contains("Question: " + name)) return answer.dump();
+    }
+    return std::string();
+  };
+  const json fields = ExtractFields(MakeSchema({"rent", "law", "landlord", "term", "deposit"}),
+                                    document, AddVerdicts(generate_value))
+                          .value();
+  EXPECT_EQ(fields["rent"], json({{"status", "found"},
+                                  {"value", "900"},
+                                  {"page", 2},
+                                  {"quote", "The rent is EUR 900\na month"}}));
   EXPECT_EQ(fields["law"]["page"], 3);
   EXPECT_EQ(fields["landlord"]["page"], 1);
-  EXPECT_EQ(fields["term"], json({{"value", "10 years"}, {"page", nullptr}, {"quote", nullptr}}));
+  EXPECT_EQ(fields["term"], json({{"status", "unsupported"},
+                                  {"value", "10 years"},
+                                  {"page", nullptr},
+                                  {"quote", nullptr}}));
   EXPECT_EQ(fields["deposit"]["page"], nullptr);
 }
 
 json ExtractField(std::string_view document, const json& value, std::string_view quote,
-                  const json& value_schema = json::object()) {
+                  const json& value_schema = json::object(), const std::string& verdict = "Yes") {
   const FieldSchema schema =
       FieldSchema::ParseJsonSchema(json{{"properties", {{"x", value_schema}}}}.dump()).value();
-  const json answer = {{"x", {{"value", value}, {"verbatim_quote", quote}}}};
-  return ExtractFields(schema, document, [&](const json&) { return answer.dump(); }).value()["x"];
+  const json answer = {{"value", value}, {"verbatim_quote", quote}};
+  const auto generate_value = [&](const ModelRequest&) { return answer.dump(); };
+  return ExtractFields(schema, document, AddVerdicts(generate_value, verdict)).value()["x"];
+}
+
+TEST(FieldExtractionTest, ValueFromAClauseAboutAnotherMatterIsNotFound) {
+  constexpr char kClause[] = "A party in breach has 10 days to cure it";
+  const std::string document = fmt::format("Cover.\f{}. Texas law governs.", kClause);
+  const auto extract_rejected = [&](const json& value, std::string_view quote) {
+    return ExtractField(document, value, quote, json::object(), "No,");
+  };
+  const json field = extract_rejected("10 days", "has 10 days");
+  EXPECT_EQ(field["status"], "not_found");
+  EXPECT_EQ(field["value"], nullptr);
+  EXPECT_EQ(field["closest_passage"], json({{"page", 2}, {"quote", kClause}}));
+  EXPECT_EQ(extract_rejected("There is no such right, only one for cause", kClause)["status"],
+            "not_found");
+  // The model did not cite this occurrence, so its rejection does not show that the value is
+  // absent.
+  EXPECT_EQ(extract_rejected("10 days", "invented")["status"], "unsupported");
+  EXPECT_EQ(extract_rejected(true, "invented")["status"], "unsupported");
+  EXPECT_EQ(extract_rejected(true, kClause)["status"], "unsupported");
+  EXPECT_EQ(ExtractField(document, "No", kClause, {{"type", "boolean"}})["value"], false);
+  EXPECT_EQ(extract_rejected(false, "invented")["status"], "not_found");
 }
 
 TEST(FieldExtractionTest, StatementOfAbsenceIsNull) {
@@ -73,8 +115,9 @@ TEST(FieldExtractionTest, StatementOfAbsenceIsNull) {
   for (const char* text : {"null", "NULL", "None", "N/A", "-", "unknown", "Not specified.",
                            "not explicitly stated in the provided text", "No cap is mentioned",
                            "The document does not specify a liability cap."}) {
-    EXPECT_EQ(ExtractField(kDocument, text, "A late notice is null and void"),
-              json({{"value", nullptr}, {"page", nullptr}, {"quote", nullptr}}))
+    EXPECT_EQ(
+        ExtractField(kDocument, text, "A late notice is null and void"),
+        json({{"status", "not_found"}, {"value", nullptr}, {"page", nullptr}, {"quote", nullptr}}))
         << text;
   }
   EXPECT_EQ(ExtractField(kDocument, json::array({"Acme", "null"}), "")["value"],
@@ -107,11 +150,11 @@ TEST(FieldExtractionTest, GivesAPageOnlyWhereTheValueIs) {
 }
 
 TEST(FieldExtractionTest, OneWordValueHasOnlyThePageOfItsQuote) {
-  const auto generate_answer = [](const json&) {
-    return R"({"fee": {"verbatim_quote": "invented", "value": "5%"}})";
+  const auto generate_answer = [](const ModelRequest&) {
+    return R"({"verbatim_quote": "invented", "value": "5%"})";
   };
   const json fields =
-      ExtractFields(MakeSchema({"fee"}), "Interest is 5%.", generate_answer).value();
+      ExtractFields(MakeSchema({"fee"}), "Interest is 5%.", AddVerdicts(generate_answer)).value();
   EXPECT_EQ(fields["fee"]["page"], nullptr);
 }
 
@@ -119,24 +162,25 @@ TEST(FieldExtractionTest, ReadsALongDocumentInParts) {
   std::string document;
   for (int page = 1; page < 100; ++page) document += "Nothing of interest is on this page.\n\f";
   document += "The rent is 900.";
-  const auto generate_answer = [](const json& request) -> Result<std::string> {
+  const auto generate_answer = [](const ModelRequest& request) -> Result<std::string> {
     const std::string prompt = GetPrompt(request);
     if (prompt.size() > 1500) return MakeError(ErrorCode::kLimitExceeded, "too long");
-    return prompt.contains("900")
-               ? R"({"rent": {"verbatim_quote": "The rent is 900", "value": "900"}})"
-               : R"({"rent": {"verbatim_quote": "", "value": "unknown"}})";
+    return prompt.contains("900") ? R"({"verbatim_quote": "The rent is 900", "value": "900"})"
+                                  : R"({"verbatim_quote": "", "value": "unknown"})";
   };
-  const json fields = ExtractFields(MakeSchema({"rent"}), document, generate_answer).value();
+  const json fields =
+      ExtractFields(MakeSchema({"rent"}), document, AddVerdicts(generate_answer)).value();
   EXPECT_EQ(fields["rent"]["value"], "900");
   EXPECT_EQ(fields["rent"]["page"], 100);
 }
 
 TEST(FieldExtractionTest, RetriesAnIncompleteAnswerWithAPenalty) {
-  const auto generate_answer = [](const json& request) {
-    return request["frequency_penalty"] > 0 ? R"({"rent": {"verbatim_quote": "", "value": "9"}})"
-                                            : R"({"rent": {"verbatim_quote": "a a a)";
+  const auto generate_answer = [](const ModelRequest& request) {
+    return request["frequency_penalty"] > 0 ? R"({"verbatim_quote": "", "value": "9"})"
+                                            : R"({"verbatim_quote": "a a a)";
   };
-  EXPECT_EQ(ExtractFields(MakeSchema({"rent"}), "Lease", generate_answer).value()["rent"]["value"],
+  EXPECT_EQ(ExtractFields(MakeSchema({"rent"}), "Lease", AddVerdicts(generate_answer))
+                .value()["rent"]["value"],
             "9");
 }
 

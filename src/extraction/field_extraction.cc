@@ -1,6 +1,7 @@
 #include "extraction/field_extraction.h"
 
 #include <algorithm>
+#include <future>
 #include <utility>
 
 #include "documents/document.h"
@@ -15,6 +16,9 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMinPartByteCount = 256;
+// Requests with the default deadline run before one with a longer deadline.
+constexpr int kVerdictDeadlineMs = 3'600'000;
+constexpr int kVerdictTokenCount = 2;  // Markdown emphasis can precede the word.
 
 // Returns an offset near the middle of `text`: after a line if possible, or else after a word.
 size_t FindSplitOffset(std::string_view text) {
@@ -30,8 +34,9 @@ size_t FindSplitOffset(std::string_view text) {
 bool StatesAbsence(std::string_view text) {
   static const TextPattern kAbsence(
       R"((?i)^[\s[:punct:]]*(?:null|nil|none|n/?a|unknown|undefined|unspecified|no information)"
-      R"(|(?:(?:[a-z ]{1,40} (?:is|are) )?not|none|no [a-z ]{1,40}?) (?:\w+ly )?)"
+      R"(|(?:(?:[a-z ]{1,40} (?:is|are) )?not|none|no [a-z -]{1,80}?) (?:\w+ly )?)"
       R"((?:stated|specified|mentioned|provided|given|found|listed|defined|indicated))"
+      R"((?: (?:for|regarding) [a-z -]{1,60})?)"
       R"(|not (?:available|applicable|present))"
       R"(|th(?:e|is) [a-z ]{1,30} does not (?:\w+ly )?(?:state|specify|mention)\b[^\d,;]*)?)"
       R"((?: (?:with)?in th(?:e|is) (?:\w+ )?(?:document|text|contract|agreement|lease))?)"
@@ -42,33 +47,43 @@ bool StatesAbsence(std::string_view text) {
 bool IsEmpty(const json& value) { return value.empty() || value == ""; }
 
 int RankField(const json& field) {
-  return !IsEmpty(field.at("value")) + !field.at("page").is_null();
+  if (field.at("status") == "not_found") return field.contains("closest_passage") ? 1 : 0;
+  return field.at("status") == "found" ? 3 : 2;
 }
 
-class DocumentReader {
+json BuildField(const char* status, json value, json page = nullptr, json quote = nullptr) {
+  return {{"status", status},
+          {"value", std::move(value)},
+          {"page", std::move(page)},
+          {"quote", std::move(quote)}};
+}
+
+std::string FormatValue(const json& value) {
+  if (value.is_boolean()) return value == true ? "Yes" : "No";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+class FieldReader {
  public:
-  DocumentReader(const FieldSchema& schema, std::string_view text,
-                 const AnswerGenerator& generate_answer)
-      : schema_(schema), text_(text), generate_answer_(generate_answer) {}
+  FieldReader(const FieldSchema& schema, const std::string& name, const DocumentView& document,
+              const AnswerGenerator& generate_answer)
+      : schema_(schema), name_(name), document_(document), generate_answer_(generate_answer) {}
 
   // `part` is a view of the document's text.
   Result<json> ReadPart(std::string_view part) const {
     const Result<json> answer = RequestAnswer(part);
-    if (answer) return LocateValues(part, *answer);
+    if (answer) return CheckAnswer(part, *answer);
     if (answer.error().code != ErrorCode::kLimitExceeded || part.size() < 2 * kMinPartByteCount)
       return std::unexpected(answer.error());
     const size_t split_offset = FindSplitOffset(part);
-    SEQSPLIT_ASSIGN_OR_RETURN(json fields, ReadPart(part.substr(0, split_offset)));
-    SEQSPLIT_ASSIGN_OR_RETURN(const json later_fields, ReadPart(part.substr(split_offset)));
-    for (const auto& [name, field] : later_fields.items()) {
-      fields[name] = MergeFields(name, fields[name], field);
-    }
-    return fields;
+    SEQSPLIT_ASSIGN_OR_RETURN(const json first, ReadPart(part.substr(0, split_offset)));
+    SEQSPLIT_ASSIGN_OR_RETURN(const json second, ReadPart(part.substr(split_offset)));
+    return MergeFields(first, second);
   }
 
  private:
-  // `first` and `second` are the field `name` of two consecutive parts.
-  json MergeFields(const std::string& name, const json& first, const json& second) const {
+  // `first` and `second` are the results of two consecutive parts.
+  json MergeFields(const json& first, const json& second) const {
     json result = RankField(second) > RankField(first) ? second : first;
     for (const char* flag : {"is_partial", "is_merged"}) {
       if (first.contains(flag) || second.contains(flag)) result[flag] = true;
@@ -78,7 +93,7 @@ class DocumentReader {
     if (IsEmpty(first_value) || IsEmpty(second_value)) return result;
     if (ContainsList(first_value) || ContainsList(second_value)) {
       if (std::optional<json> merged = MergeLists(
-              first_value, second_value, schema_.GetValueSchema(name), schema_.GetDefinitions())) {
+              first_value, second_value, schema_.GetValueSchema(name_), schema_.GetDefinitions())) {
         result["value"] = *std::move(merged);
         result["is_merged"] = true;
         return result;
@@ -90,26 +105,44 @@ class DocumentReader {
 
   // An answer that loops or reaches its token limit is incomplete JSON.
   Result<json> RequestAnswer(std::string_view part) const {
+    const bool is_whole = part.size() == document_.text.size();
+    const DocumentView view = is_whole ? document_ : DocumentView{document_.name, part};
     for (const bool is_retry : {false, true}) {
       SEQSPLIT_ASSIGN_OR_RETURN(const std::string text,
-                                generate_answer_(schema_.BuildRequest(part, is_retry)));
+                                generate_answer_(schema_.BuildRequest(name_, view, is_retry)));
       json answer = json::parse(text, nullptr, /*allow_exceptions=*/false);
       if (answer.is_object()) return answer;
     }
-    return MakeError(ErrorCode::kDataCorrupt,
-                     "the model twice ended its answer before the last field");
+    return MakeError(ErrorCode::kDataCorrupt, "the model twice ended its answer before the value");
+  }
+
+  // For an absent clause, a model cites the most similar one, such as the period to cure a breach
+  // in place of a notice period. It recognises the difference when it reads only that passage.
+  Result<bool> IsRejectedByModel(std::string_view passage, const json& value) const {
+    static const TextPattern kNegativeVerdict(R"((?i)^\W*no\b)");
+    const std::string prompt = fmt::format(
+        "Passage of a document:\n{}\n\nQuestion: {}\nProposed answer: {}\n\nDoes the passage "
+        "expressly give this answer to exactly this question? Say No if it is about a different "
+        "matter or situation. Answer Yes or No.",
+        passage, schema_.FormatQuestion(name_), FormatValue(value));
+    // In the flex tier, this short request would wait for every document that is queued before it.
+    ModelRequest request = BuildDocumentRequest({}, prompt, kVerdictTokenCount);
+    request.erase("service_tier");
+    request["deadline_ms"] = kVerdictDeadlineMs;
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string verdict, generate_answer_(request));
+    return kNegativeVerdict.OccursIn(verdict);
   }
 
   // Replaces each statement of absence in `value` with null, and removes it from a list. It stays
-  // if the schema of the field `name` lists it, or if `quote` shows that the document says so.
-  void ClearAbsentValues(json& value, const std::string& name, std::string_view quote,
+  // if the field's schema lists it, or if `quote` shows that the document says so.
+  void ClearAbsentValues(json& value, std::string_view quote,
                          const ValueSourceFinder& finder) const {
     if (value.is_structured()) {
       for (auto member = value.begin(); member != value.end();) {
         const bool is_listed_text = value.is_array() && member->is_string();
-        ClearAbsentValues(*member, name, quote, finder);
+        ClearAbsentValues(*member, quote, finder);
         const bool is_removed =
-            is_listed_text && member->is_null() && !HasSchemaString(name, "prefixItems");
+            is_listed_text && member->is_null() && !HasSchemaString("prefixItems");
         member = is_removed ? value.erase(member) : std::next(member);
       }
     } else if (value.is_string() && value != "" &&
@@ -117,46 +150,74 @@ class DocumentReader {
       const std::string text = value;
       const std::optional<ValueSource> source = finder.FindSource(value, quote);
       const bool is_quoted =
-          source && source->quote.size() > text.size() && source->quote.contains(text);
-      if (text == "null" || (!is_quoted && !HasSchemaString(name, text))) value = nullptr;
+          source && source->is_cited && quote.size() > text.size() && quote.contains(text);
+      if (text == "null" || (!is_quoted && !HasSchemaString(text))) value = nullptr;
     }
   }
 
-  bool HasSchemaString(const std::string& name, const std::string& text) const {
-    return (schema_.GetValueSchema(name).dump() + schema_.GetDefinitions().dump())
+  bool HasSchemaString(const std::string& text) const {
+    return (schema_.GetValueSchema(name_).dump() + schema_.GetDefinitions().dump())
         .contains(json(text).dump());
   }
 
-  Result<json> LocateValues(std::string_view part, const json& answer) const try {
+  Result<json> CheckAnswer(std::string_view part, const json& answer) const try {
+    json value = answer.at("value");
+    if (IsEmpty(value)) return BuildField("not_found", value);
+    if (schema_.IsBoolean(name_) && value.is_string()) value = value == "Yes";
+    const json& quote_json = answer.at("verbatim_quote");
+    const std::string quote = quote_json.is_null() || quote_json == "null" ? "" : quote_json;
     const ValueSourceFinder finder(part);
-    json fields;
-    for (const std::string& name : schema_.GetNames()) {
-      json& field = fields[name] = {
-          {"value", answer.at(name).at("value")}, {"page", nullptr}, {"quote", nullptr}};
-      if (IsEmpty(field["value"])) continue;
-      const std::string quote = answer.at(name).at("verbatim_quote");
-      ClearAbsentValues(field["value"], name, quote, finder);
-      if (IsEmpty(field["value"])) continue;
-      const std::optional<ValueSource> source = finder.FindSource(field["value"], quote);
-      if (!source) continue;
-      field["page"] = 1 + std::count(text_.begin(), source->value.begin(), kPageBreak);
-      field["quote"] = source->quote;
+    ClearAbsentValues(value, quote, finder);
+    if (IsEmpty(value)) return BuildField("not_found", value);
+
+    const bool is_optional = !schema_.IsRequired(name_);
+    const std::optional<ValueSource> value_source = finder.FindSource(value, quote);
+    // A number that the passage lacks needs no verdict. Other text can be a statement of absence.
+    const bool has_digit = value.dump().find_first_of("0123456789") != std::string::npos;
+    const std::optional<ValueSource> source =
+        value_source || has_digit ? value_source : finder.FindSource(nullptr, quote);
+    if (!source) {
+      const bool is_absent = is_optional && value == false;
+      return is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
     }
-    return fields;
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_rejected, IsRejectedByModel(source->quote, value));
+    const auto page = 1 + std::count(document_.text.begin(), source->value.begin(), kPageBreak);
+    if (!is_rejected && value_source) return BuildField("found", value, page, source->quote);
+    // A rejected "Yes" is mostly right, with a quote from beside the clause.
+    const bool is_absent = is_rejected && is_optional && source->is_cited && value != true;
+    json field = is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
+    field["closest_passage"] = {{"page", page}, {"quote", source->quote}};
+    return field;
   } catch (const json::exception&) {
     return MakeError(ErrorCode::kDataCorrupt, "the model's answer does not match the schema");
   }
 
   const FieldSchema& schema_;
-  std::string_view text_;
+  const std::string& name_;
+  const DocumentView& document_;
   const AnswerGenerator& generate_answer_;
 };
 
 }  // namespace
 
+Result<json> ExtractField(const FieldSchema& schema, const std::string& name,
+                          const DocumentView& document, const AnswerGenerator& generate_answer) {
+  return FieldReader(schema, name, document, generate_answer).ReadPart(document.text);
+}
+
 Result<json> ExtractFields(const FieldSchema& schema, std::string_view document_text,
                            const AnswerGenerator& generate_answer) {
-  return DocumentReader(schema, document_text, generate_answer).ReadPart(document_text);
+  std::map<std::string, std::future<Result<json>>> futures;
+  for (const std::string& name : schema.GetNames()) {
+    futures[name] = std::async(std::launch::async, [&] {
+      return ExtractField(schema, name, {.text = document_text}, generate_answer);
+    });
+  }
+  json fields;
+  for (auto& [name, future] : futures) {
+    SEQSPLIT_ASSIGN_OR_RETURN(fields[name], future.get());
+  }
+  return fields;
 }
 
 }  // namespace seqsplit

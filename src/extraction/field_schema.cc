@@ -12,11 +12,9 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxFieldCount = 32;
 // Without a limit, a small model can copy a whole section.
-constexpr int kMaxQuoteLength = 128;
-constexpr int kBaseAnswerTokenCount = 1024;
-constexpr int kAnswerTokenCountPerField = 128;
+constexpr int kMaxRetryStringLength = 128;
+constexpr int kMaxAnswerTokenCount = 1536;
 constexpr double kRetryFrequencyPenalty = 0.3;
 constexpr char kRootDefinitionName[] = "seqsplit_root";
 
@@ -32,8 +30,8 @@ bool IsFreeText(const json& schema) {
              [&](const char* key) { return schema.contains(key); });
 }
 
-json BuildObjectSchema(json properties) {
-  json schema = {{"type", "object"}, {"additionalProperties", false}};
+ModelRequest BuildObjectSchema(ModelRequest properties) {
+  ModelRequest schema = {{"type", "object"}, {"additionalProperties", false}};
   for (const auto& [name, property] : properties.items()) schema["required"].push_back(name);
   schema["properties"] = std::move(properties);
   return schema;
@@ -106,37 +104,45 @@ Result<FieldSchema> FieldSchema::ParseJsonSchema(std::string_view text) try {
   return MakeError(ErrorCode::kInvalidArgument, "the schema is malformed: {}", error.what());
 }
 
-// Keys are sorted, so each value precedes its quote: a small model that quotes first goes on
-// copying. The node appends the schema, with its descriptions, to the prompt.
-json FieldSchema::BuildRequest(std::string_view document_text, bool is_retry) const {
-  std::string prompt = fmt::format(
-      "{}\n\nQuestion: Extract these fields from the document as JSON. For each field, \"value\" "
-      "is the short answer, and \"verbatim_quote\" is the shortest passage that states it, copied "
-      "word for word. If the document does not state it, \"value\" is null.",
-      document_text);
-  json properties;
-  for (const std::string& name : names_) {
-    json value_schema = value_schemas_[name];
-    if (is_retry && IsFreeText(value_schema)) value_schema["maxLength"] = kMaxQuoteLength;
-    if (optional_names_.contains(name))
-      value_schema = {{"anyOf", json::array({value_schema, {{"type", "null"}}})}};
-    properties[name] =
-        BuildObjectSchema({{"verbatim_quote", {{"type", "string"}, {"maxLength", kMaxQuoteLength}}},
-                           {"value", value_schema}});
+std::string FieldSchema::FormatQuestion(const std::string& name) const {
+  const json description = GetValueSchema(name).value("description", json());
+  return description.is_string() ? name + ": " + description.get<std::string>() : name;
+}
+
+// The quote precedes the value, and the answer does not repeat the field's name. The instruction is
+// in the schema, so that only the question ranks the repeated passages. journal/review-cells.md
+// compares this with other layouts.
+ModelRequest FieldSchema::BuildRequest(const std::string& name, const DocumentView& document,
+                                       bool is_retry) const {
+  constexpr char kInstruction[] =
+      "Many documents do not address this. In verbatim_quote, copy word for word the one sentence "
+      "of the document that answers exactly this question, or give null if there is none. In "
+      "value, give the answer in a few words, or null if that sentence does not state it.";
+  json quote_schema = {{"type", json::array({"string", "null"})}};
+  json value_schema = GetValueSchema(name);
+  if (is_retry) quote_schema = {{"type", "string"}, {"maxLength", kMaxRetryStringLength}};
+  if (is_retry && IsFreeText(value_schema)) value_schema["maxLength"] = kMaxRetryStringLength;
+  if (IsBoolean(name)) {
+    value_schema = {{"enum", json::array({"Yes", "No"})}};
+    if (!IsRequired(name)) value_schema["enum"].push_back(nullptr);
+  } else if (!IsRequired(name) && value_schema.size() == 1 &&
+             value_schema.value("type", json()).is_string() && value_schema["type"] != "null") {
+    value_schema["type"] = json::array({value_schema["type"], "null"});
+  } else if (!IsRequired(name)) {
+    value_schema = {{"anyOf", json::array({value_schema, {{"type", "null"}}})}};
   }
-  json answer_schema = BuildObjectSchema(std::move(properties));
+  ModelRequest answer_schema = {{"description", kInstruction}};
+  answer_schema.update(
+      BuildObjectSchema({{"verbatim_quote", quote_schema}, {"value", value_schema}}));
   answer_schema.update(definitions_);
-  return {
-      {"messages", json::array({{{"role", "user"}, {"content", std::move(prompt)}}})},
-      {"response_format",
-       {{"type", "json_schema"},
-        {"json_schema", {{"name", "fields"}, {"schema", std::move(answer_schema)}}}}},
-      {"service_tier", "flex"},
-      {"accuracy_floor", 0},  // Forbids the selection of passages.
-      {"temperature", 0},
-      {"frequency_penalty", is_retry ? kRetryFrequencyPenalty : 0},
-      {"max_completion_tokens", kBaseAnswerTokenCount + kAnswerTokenCountPerField * names_.size()},
-      {"store", false}};
+  ModelRequest request =
+      BuildDocumentRequest(document, "Question: " + FormatQuestion(name), kMaxAnswerTokenCount);
+  request["repeat_passages"] = true;
+  request["response_format"] = {
+      {"type", "json_schema"},
+      {"json_schema", {{"name", "field"}, {"schema", std::move(answer_schema)}}}};
+  request["frequency_penalty"] = is_retry ? kRetryFrequencyPenalty : 0;
+  return request;
 }
 
 }  // namespace seqsplit

@@ -67,24 +67,18 @@ std::string_view FindScalar(std::string_view passage, const json& scalar) {
                                    : "";
 }
 
-// A long value goes first, because a small model's quote can be about something else. Halves are
-// tried because a text can end inside a word, or differ from the document in one word.
-std::vector<std::string_view> ListSearchTexts(const json& value, std::string_view quote) {
-  std::string_view value_text;
-  if (value.is_string()) value_text = value.get_ref<const std::string&>();
-  std::vector<std::string_view> texts;
-  for (const std::string_view text : {value_text, quote}) {
-    const std::vector<TextWord> words = ListTextWords(text);
-    if (text.size() < kMinDistinctByteCount || words.empty()) continue;
-    texts.push_back(text);
-    if (const size_t offset = words[words.size() / 2].source.data() - text.data();
-        std::min(offset, text.size() - offset) >= kMinDistinctByteCount)
-      texts.insert(texts.end(), {text.substr(0, offset), text.substr(offset)});
-  }
-  // One word, such as "5%", can occur anywhere.
-  if (value_text.contains(' ')) texts.push_back(value_text);
-  texts.push_back(quote);
-  return texts;
+// Halves are tried because a text can end inside a word, or differ from the document in one word.
+std::vector<std::string_view> ListSearchTexts(std::string_view text) {
+  const std::vector<TextWord> words = ListTextWords(text);
+  if (words.empty()) return {};
+  const size_t offset = words[words.size() / 2].source.data() - text.data();
+  if (std::min(offset, text.size() - offset) < kMinDistinctByteCount) return {text};
+  return {text, text.substr(0, offset), text.substr(offset)};
+}
+
+bool IsSentenceBoundary(const TextWord& word, const TextWord& next_word) {
+  const std::string_view gap(word.source.end(), next_word.source.begin());
+  return gap.contains("。") || gap.find_first_of(" \n\f", gap.find('.')) != std::string_view::npos;
 }
 
 }  // namespace
@@ -106,28 +100,48 @@ std::optional<ValueSource> ValueSourceFinder::FindSource(const json& value,
     return FindScalar(current_text_, scalar).empty();
   };
   if (scalars.size() > 1 && std::ranges::any_of(scalars, is_absent)) return std::nullopt;
-  for (const std::string_view text : ListSearchTexts(value, quote)) {
-    std::vector<std::string_view> passages = FindFragments(words_, ListFragments(text));
+  std::vector<std::string_view> texts = ListSearchTexts(quote);
+  const size_t quote_text_count = texts.size();
+  // One word, such as "5%", can occur anywhere.
+  if (const auto* text = value.get_ptr<const std::string*>(); text && text->contains(' '))
+    std::ranges::copy(ListSearchTexts(*text), std::back_inserter(texts));
+  for (size_t index = 0; index < texts.size(); ++index) {
+    std::vector<std::string_view> passages = FindFragments(words_, ListFragments(texts[index]));
     passages.resize(std::min(passages.size(), kMaxPassageCount));
     for (const std::string_view passage : passages) {
       std::string_view match = scalars.empty() ? passage : "";
-      for (const std::string_view context : {passage, ExtendPassage(passage)}) {
+      for (const std::string_view context :
+           {passage, ExtendPassage(passage, /*stops_at_sentence_end=*/false)}) {
         for (auto scalar = scalars.begin(); scalar != scalars.end() && match.empty(); ++scalar)
           match = FindScalar(context, *scalar);
       }
-      if (!match.empty()) return ValueSource{get_document_view(passage), get_document_view(match)};
+      if (match.empty()) continue;
+      const std::string_view sentences = ExtendPassage(
+          {std::min(passage.begin(), match.begin()), std::max(passage.end(), match.end())},
+          /*stops_at_sentence_end=*/true);
+      return ValueSource{get_document_view(sentences), get_document_view(match),
+                         index < quote_text_count};
     }
   }
   return std::nullopt;
 }
 
-std::string_view ValueSourceFinder::ExtendPassage(std::string_view passage) const {
+std::string_view ValueSourceFinder::ExtendPassage(std::string_view passage,
+                                                  bool stops_at_sentence_end) const {
   const auto find_index = [&](const char* byte) {
     const auto get_begin = [](const TextWord& word) { return word.source.begin(); };
     return std::ranges::lower_bound(words_, byte, {}, get_begin) - words_.begin();
   };
-  const ptrdiff_t begin = std::max<ptrdiff_t>(find_index(passage.begin()) - kContextWordCount, 0);
-  const ptrdiff_t end = std::min(find_index(passage.end()) + kContextWordCount, std::ssize(words_));
+  const auto is_boundary = [&](ptrdiff_t index) {
+    return index == 0 || index == std::ssize(words_) ||
+           (stops_at_sentence_end && IsSentenceBoundary(words_[index - 1], words_[index]));
+  };
+  ptrdiff_t begin = find_index(passage.begin());
+  ptrdiff_t end = find_index(passage.end());
+  for (ptrdiff_t count = 0; count < kContextWordCount; ++count) {
+    if (!is_boundary(begin)) --begin;
+    if (!is_boundary(end)) ++end;
+  }
   return {words_[begin].source.begin(), words_[end - 1].source.end()};
 }
 

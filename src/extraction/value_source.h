@@ -12,8 +12,9 @@ namespace seqsplit {
 
 // Views of a document.
 struct ValueSource {
-  std::string_view quote;
-  std::string_view value;  // Its first word, in or beside the quote.
+  std::string_view quote;  // The sentences that have the passage and the value.
+  std::string_view value;  // Its first word.
+  bool is_cited = true;  // False if the passage matches only the value, and not the model's quote.
 };
 
 // Finds extracted values in a document's current text, without its comments.
@@ -30,7 +31,8 @@ class ValueSourceFinder {
   std::optional<ValueSource> FindSource(const nlohmann::json& value, std::string_view quote) const;
 
  private:
-  std::string_view ExtendPassage(std::string_view passage) const;
+  // Adds a limited number of words on each side of `passage`.
+  std::string_view ExtendPassage(std::string_view passage, bool stops_at_sentence_end) const;
 
   std::string_view document_;
   std::string current_text_;  // With the offsets of `document_`.

@@ -74,8 +74,10 @@ def test_every_format_gets_a_row_and_a_second_run_reads_only_changed_files(clust
 
     answer_count = count_answers(cluster)
     (documents / "broken.pdf").write_bytes(build_pdf(["Repaired by Acme GmbH."]))
-    extract_fields(cluster, documents)
-    assert count_answers(cluster) == answer_count + 1
+    second_result = extract_fields(cluster, documents)
+    # Each of one file's two fields has a request, and at most a retry and a verdict.
+    assert 2 <= count_answers(cluster) - answer_count <= 6
+    assert "1/1 files" in second_result.stderr
     assert read_csv_rows(documents.parent / "extracted.csv").items() > rows.items()
 
 
@@ -197,7 +199,7 @@ def test_other_weights_under_the_same_name_are_another_model(start_cluster, docu
 
 def test_answer_of_another_model_than_the_runs_is_not_stored(documents):
     (documents / "lease.txt").write_text("Lease")
-    answer = {"landlord": {"value": None, "verbatim_quote": ""}}
+    answer = {"value": None, "verbatim_quote": ""}
     chunk = {"id": "resp_1", "choices": [{"delta": {"content": json.dumps(answer)}}]}
     chunk["seqsplit"] = {"index": 0, "model_hash": "new"}
     with run_mock_nodes() as start_node:
@@ -211,21 +213,31 @@ def test_answer_of_another_model_than_the_runs_is_not_stored(documents):
 def extract_from_halves(directory, first_values, second_values, schema=None):
     """Returns the row of a document that a mock node refuses whole, and answers in halves."""
     (directory / "documents").mkdir(exist_ok=True)
-    (directory / "documents/lease.txt").write_text("Acme and Bolt sign this lease.\n" * 40)
+    (directory / "documents/lease.txt").write_text(
+        "First\n" + "Acme and Bolt sign this lease.\n" * 40 + "Last"
+    )
     properties = {name: {} for name in first_values}
     (directory / "schema.json").write_text(json.dumps(schema or {"properties": properties}))
-    scripts = [[400, format_error("context_length_exceeded")]]
-    for values in (first_values, second_values):
-        answer = {name: {"value": value, "verbatim_quote": ""} for name, value in values.items()}
+
+    def answer_request(body):
+        document, question = (part["text"] for part in json.loads(body)["messages"][0]["content"])
+        if "First" in document and "Last" in document:
+            return [400, format_error("context_length_exceeded")]
+        values = first_values if "First" in document else second_values
+        answer = {"value": values[question.split()[1]], "verbatim_quote": ""}
         chunk = {"id": "resp_1", "choices": [{"delta": {"content": json.dumps(answer)}}]}
         chunk["seqsplit"] = {"index": 0}
-        scripts.append([200, f"data: {json.dumps(chunk)}\n\n".encode(), DONE])
+        return [200, f"data: {json.dumps(chunk)}\n\n".encode(), DONE]
+
     with run_mock_nodes() as start_node:
-        node = start_node(*scripts)
+        node = start_node(*[answer_request] * 3 * len(first_values))
         node.files = {"/v1/models/default": b"{}", "/v1/cluster": b"{}"}
         arguments = ["extract", "documents", "--schema", "schema.json", "--output", "rows.jsonl"]
         run_seqsplit(*arguments, "--url", node.url, "--api-key", "key", cwd=directory)
-    return json.loads((directory / "rows.jsonl").read_text())
+    row = json.loads((directory / "rows.jsonl").read_text())
+    for name in first_values:  # The answers have no quotes.
+        row["warnings"].remove(f"No passage confirms the value of '{name}'. Check it.")
+    return row
 
 
 def test_field_with_different_values_in_two_halves_has_a_warning(tmp_path):

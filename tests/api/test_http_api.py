@@ -298,7 +298,7 @@ def test_openapi_file_is_valid_and_describes_the_replies(cluster):
         "restrictToStorageNodes": {"group": "partners", "is_restricted": False},
     }
     for path, operations in document["paths"].items():
-        if path.startswith(("/v1/files", "/v1/vector_stores")):
+        if path.startswith(("/v1/checklists", "/v1/files", "/v1/reviews", "/v1/vector_stores")):
             continue  # LibraryUser checks each of their replies against the same file.
         if path.startswith(("/v1/sign_in", "/v1/me/", "/v1/admin/directory")) or "/link" in path:
             continue  # They need a directory; see test_openapi_file_describes_the_sign_in_replies.

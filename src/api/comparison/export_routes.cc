@@ -89,9 +89,7 @@ ApiResult<HttpResponse> BuildExport(const RequestContext& context) {
   } else {
     SEQSPLIT_ASSIGN_OR_RETURN(const TableRows table,
                               ParseArray(rows != nullptr ? *rows : json(), "rows", ParseValueRow));
-    bytes = format == "csv"    ? FormatTableAsCsv(table)
-            : format == "xlsx" ? FormatTableAsXlsx(table)
-                               : FormatTableAsDocx(table);
+    bytes = FormatTable(format, table);
   }
   if (!bytes) return std::unexpected(bytes.error());
   return BuildExportResponse(format, *std::move(bytes));

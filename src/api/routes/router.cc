@@ -10,6 +10,7 @@
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
+#include "api/reviews/review_routes.h"
 #include "api/search/search_routes.h"
 #include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
@@ -222,7 +223,7 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
         BuildDocumentRoutes(), BuildFileRoutes(), BuildMatterRoutes(), BuildMatterFileRoutes(),
         BuildMemberRoutes(), BuildSearchRoutes(), BuildEmbeddingRoutes(), BuildStatusRoutes(),
         BuildPageRoutes(), BuildMergeRoutes(), BuildBackupRoutes(), BuildExportRoutes(),
-        BuildAdminRoutes(settings.admin_routes)}) {
+        BuildReviewRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

@@ -15,6 +15,7 @@ import { showMatter } from "./matter_view.js";
 import { showProgramRecords } from "./program_records.js";
 import { prepareSignInForm, showSignInForm } from "./sign_in_form.js";
 import { hasUnfinishedUploads } from "./upload_queue.js";
+import { showReviews } from "./reviews.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
 const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
@@ -122,6 +123,7 @@ async function showView() {
   const views = account.admin ? ["records", "dashboard", "keys"] : ["records"];
   if (account.directory_username) views.push("credentials");
   views.push("matters");
+  views.push("reviews");
   const view = views.includes(name) ? name : "chat";
   const isOpen = recordId && recordId === conversation?.lastRecordId;
   let opensConversation = view === "chat" && !isOpen;
@@ -141,6 +143,7 @@ async function showView() {
   if (view === "keys") showKeys(client, account.person_id);
   if (view === "credentials") showCredentials(client, account);
   if (view === "matters") (matterId ? showMatter : showMatterList)(getElement("matters-view"), client, account, signal);
+  if (view === "reviews") showReviews(client, id, /* matterId */ recordId, signal);
   if (view === "records") showProgramRecords(client);
   if (opensConversation || !conversation) openNewConversation();
   // No question can be asked until the stored documents are loaded.

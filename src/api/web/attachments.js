@@ -149,9 +149,9 @@ export class Attachments {
     const { max_model_len: limit, selects_passages: selectsPassages } = this.client.model;
     const cause = `This text is too long to be read whole (at most ${limit.toLocaleString()} tokens). `;
     const remedy = selectsPassages
-      ? "You can ask about single clauses, but not for a summary, a list or a comparison."
-      : "Split it into smaller files.";
-    const notice = createNotice(selectsPassages ? "warning" : "error", cause, remedy);
+      ? "You can ask about single clauses. A summary or a list is made section by section, which takes minutes."
+      : "It is read section by section, which takes minutes.";
+    const notice = createNotice("warning", cause, remedy);
     this.lengthNotices.replaceChildren(notice);
   }
 

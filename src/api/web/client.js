@@ -25,6 +25,8 @@ export class ApiError extends Error {
   }
 }
 
+const buildMatterHeaders = (matterId) => (matterId ? { "Seqsplit-Matter": matterId } : {});
+
 const addJitter = (delayMs) => delayMs * (1 + DELAY_JITTER_SHARE * Math.random());
 
 export function generateId() {
@@ -181,6 +183,24 @@ export class ClusterClient {
       const cause = error instanceof ApiError ? error.message : "The machine did not reply.";
       throw new Error(`${cause} The change may still take effect. Check the list before you repeat it.`);
     }
+  }
+
+  /** As requestJson, for the records of `matterId`, if it is set. `replyType` is "json" or "blob". */
+  requestInMatter(matterId, method, path, body, replyType = "json") {
+    const run = async (attempt) => (await attempt.send(method, path, body, buildMatterHeaders(matterId)))[replyType]();
+    return this.#runWithFailover(run, { onBusy: method === "GET" ? () => {} : undefined });
+  }
+
+  /** Runs a review until it is complete. After a failover, `onResult` receives each result again. */
+  streamReview({ path, matterId, signal, onResult }) {
+    const run = async (attempt) => {
+      const response = await attempt.send("POST", path, { stream: true }, buildMatterHeaders(matterId));
+      for await (const event of attempt.readEvents(response)) {
+        if (event.review) return event.review;
+        onResult(event.result);
+      }
+    };
+    return this.#runWithFailover(run, { signal, onBusy() {} });
   }
 
   /** Sets `model` to the body of GET /v1/models/ID. */

@@ -13,6 +13,7 @@ import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
 import { RecordClient } from "./matter_api.js";
 import { createHitElements, createSearchEvidence, findSearchHits } from "./search_evidence.js";
+import { createSectionOffer, createTableOffers, storeQuestionReview } from "./review_offers.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
@@ -79,6 +80,7 @@ export class Conversation {
       this.#matter = new ConversationMatter(this.find(".chat"), this.client, { id: matterId, usesSearch: fileIds.length === 0 });
       await this.#matter.showHeading(true, signal);
       for (const fileId of fileIds) this.attachments.attachStoredFile(fileId);
+      this.#showDocuments();
       this.input.disabled = false;
     });
   }
@@ -171,6 +173,7 @@ export class Conversation {
     if (!question || this.#active) return;
     this.input.value = "";
     if (await this.#askQuestion(this.#turns, question, {})) return;
+    if (this.#turns.length === 0 && this.find(".offer-sections") && (await this.#openReview(question))) return;
     this.input.value = [question, this.input.value].filter(Boolean).join("\n");
   }
 
@@ -187,6 +190,7 @@ export class Conversation {
     const addDocuments = (documents) =>
       turn.setDocuments([...turn.documents, ...documents.map((entry) => ({ ...entry, turnIndex }))]);
     let returnDocuments;
+    let isTooLong = false;
     await this.#runExclusively(async (signal) => {
       this.#active.isQuestion = true;
       this.#matter?.lockSharing(true);
@@ -211,6 +215,9 @@ export class Conversation {
       const body = { ...input, metadata, scope, repeat_passages: true, include_progress: true, ...fields };
       try {
         await this.#streamAnswer(turn, body);
+      } catch (error) {
+        isTooLong = LENGTH_ERROR_CODES.includes(error.code) && this.#hasDocuments(turn);
+        throw error;
       } finally {
         if (signal.aborted && !turn.responseId) await this.#deleteAbortedRecord(requestId);
       }
@@ -219,7 +226,34 @@ export class Conversation {
     this.#matter?.lockSharing(false);
     returnDocuments?.();
     this.#setTurns(originalTurns);
+    if (isTooLong) this.find(".notices .error")?.append(createSectionOffer(() => this.#openReview(turn.question)));
     return false;
+  }
+
+  #getSearchedMatterId() {
+    return this.#matter?.settings.usesSearch ? this.#matter.settings.id : undefined;
+  }
+
+  /** Moves `question` and the attached files to a new review, and shows it. Returns whether it is stored. */
+  async #openReview(question, isTable = false) {
+    try {
+      if (!question) throw new Error("Type the question first.");
+      const attachedDocuments = await this.attachments.waitForDocuments(this.#closeController.signal);
+      const documents = [...listDocuments(this.#turns), ...attachedDocuments];
+      const options = { documents, question: question.toWellFormed(), isTable };
+      if (isTable) options.searchedMatterId = this.#getSearchedMatterId();
+      const hash = await storeQuestionReview(this.client, options);
+      this.attachments.takeDocuments(attachedDocuments);
+      this.attachments.cancelPrefill();
+      if (this.input.value.trim() === question) this.input.value = "";
+      this.#showDocuments();
+      this.showNotices();
+      location.hash = hash;
+      return true;
+    } catch (error) {
+      this.showError(error);
+      return false;
+    }
   }
 
   // The record can exist although its first event did not arrive. It would replace the last turn.
@@ -394,6 +428,8 @@ export class Conversation {
     const documents = [...listDocuments(this.#turns), ...this.attachments.listDocuments()];
     this.viewer.setDocuments(documents);
     this.attachments.checkLength(documents);
+    const openTable = () => this.#openReview(this.input.value.trim() || this.#turns.at(-1)?.question, true);
+    this.find(".table-offer").replaceChildren(...createTableOffers(documents, this.#getSearchedMatterId(), openTable));
     return documents;
   }
 }

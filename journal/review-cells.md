@@ -1,0 +1,40 @@
+# The request for one cell of a review table
+
+**Problem.** `extract` asked for all fields in one request, and invented a notice period for seven of seven contracts that have none.
+Its check in code cannot see that: the model quotes a real clause, such as "10 days prior written notice of such breach", and the value is in it.
+
+All runs used granite-3.3-8b-instruct with its real weights, on two nodes of four threads of a busy host. The contracts and labels are CUAD's (The Atticus Project, CC BY 4.0).
+The seven fields were chosen before any run: date, governing law, renewal term, notice of non-renewal, notice to terminate without cause, insurance, and consent to an assignment.
+
+## Layouts, on seven development contracts
+
+Six have under 5,000 tokens, which was the first mistake. Each layout is one request for each field.
+
+| Layout | Result |
+|---|---|
+| Question, instruction; the answer is the quote, then the value | All 5 notices of non-renewal. Short values. Absent clauses got a value from another clause |
+| `is_stated` first, with a longer instruction | True in 14 of 14 cells, and worse quotes. Stopped after two contracts |
+| The value first | Values without support, such as "30 days" beside a quote with ten |
+| The question repeated as the answer's key, with the instruction before or after the question | 2 of 5 notices. We had expected the repetition to help |
+| The first layout inside a key `answer` | 5 of 5, but whole sentences as values |
+
+## A second request that reads only the quote
+
+| Check, on 28 proposed values | Result |
+|---|---|
+| "Does the passage expressly give this answer to exactly this question? Yes or No" | Rejected a cure period and an audit notice as notice periods, a survival clause as a renewal term, and three sentences that only state an absence. It rejected at least one right value |
+| JSON with a reason first, then a Boolean | Accepted three values that the first had rightly rejected, and takes about 50 tokens instead of 1 |
+| Answer the question again from the quote, without the proposal (36 later values) | Corrected two Booleans, but accepted three notices that the first check had rejected |
+
+The first is used. In the flex tier it waited up to 326 s behind the queued documents, so no cell appeared for minutes. With a long deadline instead, it takes 1 to 7 s.
+
+## The first held-out run failed
+
+It was stopped after 11 contracts of 8,000 to 10,600 tokens. 53 of 77 cells matched their label as text, and 60 by a model's reading. 5 of 31 absent clauses had an unmarked value. Those contracts then became development data.
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| The model quoted "may not be assigned without consent" and answered `false` | The answer is "Yes" or "No". The question also lost an ambiguous "or notice" | Not measured alone. 12 of 12 such answers were then right |
+| In a long text it quoted the sentence beside the clause, so a right value was rejected as absent | The best passages are repeated before the question | On three contracts, three more right quotes and two fewer, of 21. That proves nothing; the [earlier measurements](../docs/internals/passage-ranking.md#measurements) of passages decided. A row takes about 145 s instead of 85 |
+| The same | A lossless plan | Still the neighbouring sentence in two of three such cells. Not used |
+| A rejected "Yes" was right in 4 of 4 cases | It is marked instead of dropped. Every rejected quote is shown as the closest passage | 4 of 77 cells |

@@ -1,0 +1,331 @@
+#include "api/reviews/review_routes.h"
+
+#include "api/comparison/export_routes.h"
+#include "api/library/library_access.h"
+#include "api/library/library_format.h"
+#include "api/reviews/internal_client.h"
+#include "api/reviews/review_request.h"
+#include "api/reviews/review_run.h"
+#include "reviews/sections.h"
+#include "selection/text_pattern.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxReviewBodyBytes = size_t{8} << 20;
+constexpr size_t kMaxSectionCount = 2048;
+constexpr int kDefaultListLimit = 1000;
+
+ReviewStore OpenStore(const RequestContext& context) {
+  return {*context.services.settings.library, GetLibraryUser(context),
+          context.principal.GetRecordOwner()};
+}
+
+// Returns the ID in the path, which the client chose, or else a new one.
+ApiResult<std::string> SelectId(const RequestContext& context, std::string_view prefix) {
+  static const TextPattern kIdPattern(R"(^\w{5,64}\z)");
+  if (context.id.empty()) return GenerateLibraryId(prefix);
+  if (context.id.starts_with(prefix) && kIdPattern.OccursIn(context.id)) return context.id;
+  return MakeApiError(
+      400, "invalid_value",
+      fmt::format("The ID must be '{}' and 1 to 60 letters, digits or underscores.", prefix));
+}
+
+Result<Review> ReadReview(const RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json definition,
+                            OpenStore(context).ReadDefinition(kReviewPurpose, context.id));
+  return definition.get<Review>();
+}
+
+ApiResult<HttpResponse> BuildReviewResponse(const RequestContext& context, const Review& review) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, OpenStore(context).ReadResults(review.id));
+  return BuildJsonResponse(FormatReview(review, results));
+}
+
+// Lists the definitions of the header's matter, or else the caller's own and those of all their
+// matters, latest first.
+ApiResult<HttpResponse> ListDefinitions(RequestContext& context, Library& library,
+                                        std::string_view purpose) {
+  const LibraryUser user = GetLibraryUser(context);
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matter> owners, library.ListMatters(user));
+  owners.push_back({.id = user.person_id});
+  json::array_t items;
+  bool is_complete = true;
+  for (const Matter& owner : owners) {
+    if (!context.principal.matter_id.empty() && owner.id != context.principal.matter_id) continue;
+    const ReviewStore store(library, user, owner.id);
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReviewStore::Listing listing, store.ListDefinitions(purpose));
+    is_complete = is_complete && listing.is_complete;
+    const bool is_matter = owner.id != user.person_id;
+    for (const auto& [id, file] : listing.files) {
+      json item = {{"id", id},
+                   {"name", json::parse(file.attributes_json)["name"]},
+                   {"updated_unix_ms", file.created_unix_ms},
+                   {"matter_id", is_matter ? json(owner.id) : json()},
+                   {"matter_name", is_matter ? json(owner.name) : json()}};
+      if (purpose == kChecklistPurpose) {
+        Result<json> checklist = store.ReadDefinition(purpose, id);
+        is_complete = is_complete && (checklist || checklist.error().code == ErrorCode::kNotFound);
+        if (!checklist) continue;
+        item["columns"] = (*checklist)["columns"];
+      }
+      items.push_back(std::move(item));
+    }
+  }
+  std::ranges::stable_sort(items, std::greater(), [](const json& item) {
+    return item.at("updated_unix_ms").get<int64_t>();
+  });
+  SEQSPLIT_ASSIGN_OR_RETURN(const HttpResponse page,
+                            BuildListResponse(context.GetRequest(), items, kDefaultListLimit));
+  json body = json::parse(page.body);
+  body["is_complete"] = is_complete;
+  return BuildJsonResponse(body);
+}
+
+ApiResult<HttpResponse> ListReviews(RequestContext& context, Library& library) {
+  return ListDefinitions(context, library, kReviewPurpose);
+}
+
+ApiResult<HttpResponse> ListChecklists(RequestContext& context, Library& library) {
+  return ListDefinitions(context, library, kChecklistPurpose);
+}
+
+ApiResult<std::vector<ReviewDocument>> ListMatterDocuments(Library& library,
+                                                           const std::string& matter_id) {
+  std::vector<ReviewDocument> documents;
+  if (!matter_id.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter_id));
+    for (const auto& [id, file] : table->files) {
+      if (!IsApplicationPurpose(file->purpose))
+        documents.push_back({.name = file->name, .file_id = id});
+    }
+  }
+  std::ranges::stable_sort(documents, {}, &ReviewDocument::name);
+  if (!documents.empty() && documents.size() <= kMaxReviewDocumentCount) return documents;
+  return MakeApiError(400, "invalid_value",
+                      fmt::format("Parameter 'documents' is required, except in a matter with 1 to "
+                                  "{} files.",
+                                  kMaxReviewDocumentCount),
+                      "documents");
+}
+
+// Completes `document`, which is from ParseReview. `previous` is the review that is replaced.
+ApiStatus ResolveDocument(RequestContext& context, Library& library, const Review& previous,
+                          ReviewDocument& document) {
+  const bool is_reference = !document.id.empty();
+  if (!is_reference) {
+    document.id = ComputeContentId("doc_", document.file_id.empty()
+                                               ? json::array({document.name, document.text})
+                                               : json(document.file_id));
+  }
+  const auto existing = std::ranges::find(previous.documents, document.id, &ReviewDocument::id);
+  if (existing != previous.documents.end()) {
+    document = *existing;
+  } else if (is_reference) {
+    return MakeApiError(400, "invalid_value",
+                        fmt::format("The review has no document '{}'.", document.id), "documents");
+  } else if (!document.file_id.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file,
+                              OpenStore(context).FindDocumentFile(document.file_id));
+    SEQSPLIT_ASSIGN_OR_RETURN(FileText text, library.ReadText(file));
+    document.name = file.name;
+    document.warnings = std::move(text.warnings);
+  }
+  return {};
+}
+
+ApiStatus PlanSections(const ReviewStore& store, int context_token_limit, Review& review) {
+  review.context_token_limit = context_token_limit;
+  for (size_t index = 0; index < review.documents.size(); ++index) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text,
+                              store.ReadDocumentText(review.documents[index]));
+    AppendSections(review, index, text);
+    if (review.sections.size() > kMaxSectionCount) {
+      return MakeError(ErrorCode::kLimitExceeded, "The documents have more than {} sections.",
+                       kMaxSectionCount);
+    }
+  }
+  return {};
+}
+
+ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, Review review,
+                                    int context_token_limit) {
+  SEQSPLIT_ASSIGN_OR_RETURN(review.id, SelectId(context, "rev_"));
+  Result<Review> previous = context.id.empty() ? Review() : ReadReview(context);
+  if (!previous && previous.error().code == ErrorCode::kNotFound) previous = Review();
+  if (!previous) return std::unexpected(previous.error());
+  if (review.documents.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(review.documents,
+                              ListMatterDocuments(library, context.principal.matter_id));
+  }
+  for (ReviewDocument& document : review.documents)
+    SEQSPLIT_RETURN_IF_ERROR(ResolveDocument(context, library, *previous, document));
+  std::set<std::string> document_ids;
+  std::erase_if(review.documents, [&](const ReviewDocument& document) {
+    return !document_ids.insert(document.id).second;
+  });
+  size_t text_byte_count = 0;
+  for (const ReviewDocument& document : review.documents) text_byte_count += document.text.size();
+  if (text_byte_count > kMaxReviewBodyBytes) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "The documents' text exceeds {} bytes. Store them as files.",
+                     kMaxReviewBodyBytes);
+  }
+  if (review.name.empty()) review.name = review.documents.front().name;
+
+  const ReviewStore store = OpenStore(context);
+  if (previous->id.empty() && review.columns.empty()) {
+    SEQSPLIT_RETURN_IF_ERROR(PlanSections(store, context_token_limit, review));
+  } else if (!previous->question.empty() || !review.question.empty()) {
+    // The IDs of notes are positions, so they hold only for one question and one list of documents.
+    if (review.question != previous->question ||
+        !std::ranges::equal(review.documents, previous->documents, {}, &ReviewDocument::id,
+                            &ReviewDocument::id))
+      return MakeError(ErrorCode::kConflict, "Only a table can be changed. Create another review.");
+    review.sections = previous->sections;
+    review.context_token_limit = previous->context_token_limit;
+  }
+  SEQSPLIT_RETURN_IF_ERROR(store.WriteDefinition(kReviewPurpose, review));
+  return BuildReviewResponse(context, review);
+}
+
+RouteResult WriteReview(RequestContext& context) {
+  const auto parse_review = [&]() -> ApiResult<Review> {
+    SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+    return ParseReview(body);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Review review, co_await context.RunOnWorker(parse_review));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
+  const int token_limit = status.context_token_limit > 0
+                              ? status.context_token_limit
+                              : context.services.settings.context_token_limit;
+  co_return co_await RunOnLibrary(context, [&](Library& library) {
+    return StoreReview(context, library, std::move(review), token_limit);
+  });
+}
+
+ApiResult<HttpResponse> RetrieveReview(RequestContext& context, Library& /*library*/) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
+  return BuildReviewResponse(context, review);
+}
+
+// `run_quota` is a copy, so that it outlives the permit.
+RouteResult StartRun(std::shared_ptr<SharedQuota> run_quota, RequestContext& context) {
+  if (context.body.empty()) context.body = "{}";
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  const bool is_streamed = fields.GetBool("stream").value_or(false);
+  if (const ApiStatus status = fields.Finish(); !status) co_return std::unexpected(status.error());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
+                               co_await run_quota->AcquirePermit(context.principal.id, 1));
+  const ReviewStore store = OpenStore(context);
+  const auto read_review = [&](Library&) { return ReadReview(context); };
+  const auto read_results = [&](Library&) { return store.ReadResults(context.id); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Review review, co_await RunOnLibrary(context, read_review));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(ReviewResults results, co_await RunOnLibrary(context, read_results));
+  co_return co_await RunReview(context, store, review, std::move(results), is_streamed);
+}
+
+ApiResult<HttpResponse> RetrieveDocument(RequestContext& context, Library& /*library*/) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
+  const auto document = std::ranges::find(review.documents, context.child_id, &ReviewDocument::id);
+  if (document == review.documents.end())
+    return MakeError(ErrorCode::kNotFound, "The review has no document '{}'.", context.child_id);
+  const ReviewStore store = OpenStore(context);
+  if (!document->file_id.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file, store.FindDocumentFile(document->file_id));
+    context.context_tags = ListContextTags(file);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, store.ReadDocumentText(*document));
+  return BuildJsonResponse({{"id", document->id}, {"name", document->name}, {"text", text}});
+}
+
+ApiResult<HttpResponse> WriteVerdict(RequestContext& context, Library& /*library*/) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  RequestFields fields(body);
+  const std::optional<std::string> verdict = fields.GetString("verdict");
+  if (verdict && verdict != "pass" && verdict != "fail")
+    fields.RejectValue("verdict", "'pass', 'fail' or null");
+  SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  const ReviewStore store = OpenStore(context);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
+  if (!HasCell(review, context.child_id))
+    return MakeError(ErrorCode::kNotFound, "The review has no cell '{}'.", context.child_id);
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, store.ReadResults(context.id));
+  const std::string id = FormatVerdictId(context.child_id);
+  const json result = {
+      {"id", id},
+      {"type", "verdict"},
+      {"cell_id", context.child_id},
+      {"verdict", verdict ? json(*verdict) : json()},
+      {"person_name", context.principal.name},
+      {"revision", results.contains(id) ? results.at(id).value("revision", 0) + 1 : 1}};
+  SEQSPLIT_RETURN_IF_ERROR(store.AddResults(context.id, {{id, result}}));
+  return BuildJsonResponse(result);
+}
+
+ApiResult<HttpResponse> ExportReview(RequestContext& context, Library& /*library*/) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
+  if (review.columns.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "The review '{}' is no table.", review.id);
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, OpenStore(context).ReadResults(review.id));
+  const std::string format = context.GetRequest().GetQueryValue("format");
+  SEQSPLIT_ASSIGN_OR_RETURN(std::string bytes,
+                            FormatTable(format, BuildReviewRows(review, results)));
+  return BuildExportResponse(format, std::move(bytes));
+}
+
+// The records go first, which ends every run. A run that stores results after the definition's
+// deletion removes them itself, and those that it stored just before go last.
+RouteResult DeleteReview(RequestContext& context) {
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string id, SelectId(context, "rev_"));
+  json reply = {{"unreached_nodes", json::array()}};
+  if (context.GetRequest().GetQueryValue("keep_records") != "true") {
+    InternalClient client(context);
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        reply, co_await client.RequestJson("DELETE", "/v1/records/conversations/" + id, "", ""));
+  }
+  reply.update({{"id", id}, {"object", "review.deleted"}, {"deleted", true}});
+  co_return co_await RunOnLibrary(context, [&](Library&) -> ApiResult<HttpResponse> {
+    for (const char* purpose : {kReviewResultsPurpose, kReviewPurpose, kReviewResultsPurpose})
+      SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteFiles(purpose, id));
+    return BuildJsonResponse(reply);
+  });
+}
+
+ApiResult<HttpResponse> WriteChecklist(RequestContext& context, Library& /*library*/) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  SEQSPLIT_ASSIGN_OR_RETURN(json checklist, ParseChecklist(body));
+  SEQSPLIT_ASSIGN_OR_RETURN(checklist["id"], SelectId(context, "chk_"));
+  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).WriteDefinition(kChecklistPurpose, checklist));
+  return BuildJsonResponse(checklist);
+}
+
+ApiResult<HttpResponse> DeleteChecklist(RequestContext& context, Library& /*library*/) {
+  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteFiles(kChecklistPurpose, context.id));
+  return BuildJsonResponse(
+      {{"id", context.id}, {"object", "checklist.deleted"}, {"deleted", true}});
+}
+
+}  // namespace
+
+std::vector<Route> BuildReviewRoutes() {
+  const auto run_quota = std::make_shared<SharedQuota>("running reviews", 16, 4);
+  return {BuildLibraryRoute("GET", "/v1/reviews", ListReviews),
+          {"POST", "/v1/reviews", Access::kUser, WriteReview, kMaxReviewBodyBytes},
+          {"PUT", "/v1/reviews/{id}", Access::kUser, WriteReview, kMaxReviewBodyBytes},
+          BuildLibraryRoute("GET", "/v1/reviews/{id}", RetrieveReview),
+          {"DELETE", "/v1/reviews/{id}", Access::kUser, DeleteReview},
+          {"POST", "/v1/reviews/{id}/run", Access::kUser, std::bind_front(StartRun, run_quota)},
+          BuildLibraryRoute("GET", "/v1/reviews/{id}/export", ExportReview),
+          BuildLibraryRoute("GET", "/v1/reviews/{id}/documents/{child_id}", RetrieveDocument),
+          BuildLibraryRoute("PUT", "/v1/reviews/{id}/verdicts/{child_id}", WriteVerdict),
+          BuildLibraryRoute("GET", "/v1/checklists", ListChecklists),
+          BuildLibraryRoute("POST", "/v1/checklists", WriteChecklist),
+          BuildLibraryRoute("PUT", "/v1/checklists/{id}", WriteChecklist),
+          BuildLibraryRoute("DELETE", "/v1/checklists/{id}", DeleteChecklist)};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,316 @@
+#include "api/reviews/review_run.h"
+
+#include <boost/asio/experimental/awaitable_operators.hpp>
+
+#include "api/library/library_access.h"
+#include "api/people/authentication.h"
+#include "api/reviews/internal_client.h"
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "reviews/sections.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using Clock = std::chrono::steady_clock;
+using namespace boost::asio::experimental::awaitable_operators;
+
+// Leaves the person a part of their 64 open flex requests.
+constexpr size_t kMaxOpenStepCount = 56;
+// A short queue keeps a document's cells together, so that its context is not evicted between them.
+constexpr size_t kOpenStepCountPerNode = 14;
+// Two documents are in prefill while the answers to the others are decoded.
+constexpr size_t kOpenDocumentCountPerNode = 4;
+constexpr int kMaxUnavailableRetryCount = 30;
+constexpr std::chrono::seconds kCheckpointInterval(5);
+constexpr std::chrono::milliseconds kEventInterval(50);
+
+// Computes one result from the answers that it requests. It must be deterministic.
+using Step = std::function<Result<json>(const AnswerGenerator&)>;
+using IndexedTask = std::function<Awaitable<void>(size_t index)>;
+
+// Used on the request's strand only.
+class ReviewRun {
+ public:
+  ReviewRun(RequestContext& context, const ReviewStore& store, const Review& review,
+            ReviewResults results, bool is_streamed)
+      : context_(context),
+        store_(store),
+        review_(review),
+        results_(std::move(results)),
+        is_streamed_(is_streamed) {
+    for (const auto& [id, result] : results_) AppendResultEvent(result);
+  }
+
+  RouteResult RunSteps() {
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead cluster, co_await context_.ReadStatus());
+    const size_t node_count = std::max<size_t>(json::parse(cluster.json).at("nodes").size(), 1);
+    const size_t step_count = std::min(kOpenStepCountPerNode * node_count, kMaxOpenStepCount);
+    open_document_count_ =
+        std::clamp<size_t>(step_count / std::max<size_t>(review_.columns.size(), 1), 1,
+                           kOpenDocumentCountPerNode * node_count);
+    co_await (MakeAndStoreResults() || SendEventsUntilEnd());
+    const json review = FormatReview(review_, results_);
+    if (is_streamed_) {
+      const json end_event = status_ ? json{{"type", "review.completed"}, {"review", review}}
+                                     : json{{"error", FormatErrorJson(status_.error())}};
+      events_ += FormatDataEvent(end_event) + (status_ ? "data: [DONE]\n\n" : "");
+      co_await context_.exchange.SendEvents(std::move(events_));
+    }
+    if (!status_) co_return std::unexpected(status_.error());
+    co_return BuildJsonResponse(review);
+  }
+
+ private:
+  void RecordFailure(const ApiError& error) {
+    if (status_) status_ = std::unexpected(error);
+  }
+
+  void AppendResultEvent(const json& result) {
+    if (is_streamed_) events_ += FormatDataEvent({{"type", "review.result"}, {"result", result}});
+  }
+
+  void AddResult(const std::string& id, json result) {
+    result["id"] = id;
+    AppendResultEvent(result);
+    results_[id] = unstored_results_[id] = std::move(result);
+  }
+
+  // Only this coroutine ends the run, so that no cancellation interrupts a write. It never throws,
+  // because the operator || would then wait for the steps.
+  Awaitable<void> SendEventsUntilEnd() try {
+    RevocationMonitor monitor(context_.services.cluster, context_.principal);
+    for (Clock::time_point keep_alive_time; status_ && !is_finished_;) {
+      const ApiStatus key_status = co_await monitor.CheckKey();
+      if (!key_status) {
+        events_.clear();
+        RecordFailure(key_status.error());
+      } else if (context_.services.cluster.IsHandoverDue()) {
+        RecordFailure({503, "unavailable", "This node is leaving. Run the review on another."});
+      } else if (is_streamed_ && (!events_.empty() || Clock::now() >= keep_alive_time)) {
+        keep_alive_time = Clock::now() + kKeepAliveInterval - kEventInterval;
+        if (events_.empty()) events_ = kKeepAliveComment;
+        co_await context_.exchange.SendEvents(std::exchange(events_, ""));
+      }
+      co_await WaitForDelay(kEventInterval);
+    }
+  } catch (const boost::system::system_error&) {
+    RecordFailure({503, "unavailable", "The connection failed."});
+  }
+
+  // Ends only by its cancellation.
+  Awaitable<void> MakeAndStoreResults() {
+    const IndexedTask run_role = [this](size_t index) {
+      return index == 0 ? MakeResults() : StoreResultsPeriodically();
+    };
+    co_await RunTasks(2, 2, run_role);
+    is_finished_ = true;
+    co_await WaitForDelay(Clock::duration::max());
+  }
+
+  Awaitable<void> MakeResults() {
+    if (review_.columns.empty()) {
+      co_await AnswerBySections();
+    } else {
+      const IndexedTask fill_row = std::bind_front(&ReviewRun::FillRow, this);
+      co_await RunTasks(review_.documents.size(), open_document_count_, fill_row);
+    }
+    has_all_results_ = true;
+  }
+
+  // A result that is sent and not yet stored here is durable in the records of its steps.
+  Awaitable<void> StoreResultsPeriodically() {
+    while (status_ && (!has_all_results_ || !unstored_results_.empty())) {
+      const Clock::time_point checkpoint_time = Clock::now() + kCheckpointInterval;
+      while (!has_all_results_ && Clock::now() < checkpoint_time)
+        co_await WaitForDelay(kEventInterval);
+      if (unstored_results_.empty()) continue;
+      ReviewResults batch = std::exchange(unstored_results_, {});
+      const Status status = co_await RunOnLibrary(
+          context_, [&](Library&) { return store_.AddResults(review_.id, std::move(batch)); });
+      if (!status) RecordFailure(status.error());
+    }
+  }
+
+  // Runs `task` for each index below `task_count`, in order, with up to `concurrency` at a time.
+  Awaitable<void> RunTasks(size_t task_count, size_t concurrency, const IndexedTask& task) {
+    size_t next_index = 0;
+    co_await RunTaskLoops(std::min(task_count, concurrency), task_count, next_index, task);
+  }
+
+  Awaitable<void> RunTaskLoops(size_t loop_count, size_t task_count, size_t& next_index,
+                               const IndexedTask& task) try {
+    if (loop_count > 1) {
+      co_await (RunTaskLoops(loop_count / 2, task_count, next_index, task) &&
+                RunTaskLoops(loop_count - loop_count / 2, task_count, next_index, task));
+    }
+    while (status_ && next_index < task_count) co_await task(next_index++);
+  } catch (const boost::system::system_error&) {
+    RecordFailure({503, "unavailable", "The run was interrupted."});
+  } catch (const std::exception&) {
+    RecordFailure({500, "data_corrupt", "The stored review is malformed."});
+  }
+
+  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request) {
+    request["metadata"] = {{"conversation", review_.id}, {"review", review_.id}};
+    const std::string body = request.dump();
+    request = nullptr;
+    const std::string key = EncodeHex(
+        Sha256().Update(context_.services.settings.model_shape.model_hash).Update(body).Finish());
+    for (int unavailable_count = 0;;) {
+      ApiResult<json> reply =
+          co_await client_.RequestJson("POST", "/v1/chat/completions", body, key);
+      if (reply || (reply.error().status != 429 && reply.error().status != 503)) co_return reply;
+      if (reply.error().code == "unavailable" && ++unavailable_count > kMaxUnavailableRetryCount)
+        co_return reply;
+      co_await WaitForDelay(kRetryAfter);
+    }
+  }
+
+  // `step` cannot wait, so it is replayed with one more answer each time, until it requests none.
+  // Returns its result with "response_ids" and "is_truncated". A failure that is not the step's own
+  // also ends the run.
+  Awaitable<Result<json>> RunStep(const Step& step) {
+    std::vector<Result<std::string>> answers;
+    json details = {{"response_ids", json::array()}};
+    while (true) {
+      ModelRequest pending_request;
+      size_t answer_index = 0;
+      const AnswerGenerator replay_answer =
+          [&](const ModelRequest& request) -> Result<std::string> {
+        if (answer_index < answers.size()) return answers[answer_index++];
+        pending_request = request;
+        return MakeError(ErrorCode::kCancelled, "the answer is pending");
+      };
+      Result<json> result = co_await context_.RunOnWorker([&] { return step(replay_answer); });
+      if (pending_request.is_null()) {
+        if (result) result->update(details);
+        co_return result;
+      }
+      const ApiResult<json> reply = co_await RequestCompletion(std::move(pending_request));
+      if (reply) {
+        const json& choice = reply->at("choices").at(0);
+        const json& content = choice.at("message").at("content");
+        answers.emplace_back(content.is_string() ? content.get<std::string>() : "");
+        details["response_ids"].push_back(reply->at("id"));
+        details["is_truncated"] = choice.at("finish_reason") != "stop";
+      } else if (reply.error().status == 413 || reply.error().code == "context_length_exceeded") {
+        answers.emplace_back(MakeError(ErrorCode::kLimitExceeded, "{}", reply.error().message));
+      } else {
+        RecordFailure(reply.error());
+        co_return result;
+      }
+    }
+  }
+
+  Awaitable<Result<std::string>> ReadDocumentText(const ReviewDocument& document) {
+    co_return co_await RunOnLibrary(context_,
+                                    [&](Library&) { return store_.ReadDocumentText(document); });
+  }
+
+  // The cells of a row start together, so that one prefill serves them all.
+  Awaitable<void> FillRow(size_t row_index) {
+    const ReviewDocument& document = review_.documents[row_index];
+    std::vector<const ReviewColumn*> columns;
+    for (const ReviewColumn& column : review_.columns) {
+      if (!results_.contains(FormatCellId(document, column))) columns.push_back(&column);
+    }
+    if (columns.empty()) co_return;
+    const Result<std::string> text = co_await ReadDocumentText(document);
+    if (!text && text.error().code != ErrorCode::kNotFound &&
+        text.error().code != ErrorCode::kUnsupported)
+      RecordFailure(text.error());
+    const IndexedTask fill_cell = [&](size_t index) {
+      return FillCell(document, text, *columns[index]);
+    };
+    co_await RunTasks(columns.size(), kMaxOpenStepCount, fill_cell);
+  }
+
+  Awaitable<void> FillCell(const ReviewDocument& document, const Result<std::string>& text,
+                           const ReviewColumn& column) {
+    const Step read_cell = [&](const AnswerGenerator& generate_answer) -> Result<json> {
+      if (!text) return std::unexpected(text.error());
+      return ReadCell(column, {document.name, *text, document.file_id}, generate_answer);
+    };
+    const Result<json> result = co_await RunStep(read_cell);
+    if (!status_) co_return;
+    json cell = result ? *result : json{{"status", "failed"}, {"error", result.error().message}};
+    cell.erase("is_truncated");  // ReadCell rejects an incomplete value itself.
+    cell.update({{"type", "cell"}, {"document_id", document.id}, {"column_id", column.id}});
+    AddResult(FormatCellId(document, column), std::move(cell));
+  }
+
+  // Adds the result `id`, which is `fields` with the answer to `request` as its "text".
+  Awaitable<void> GenerateText(std::string id, json fields, ModelRequest request) {
+    if (results_.contains(id)) co_return;
+    const Step generate_text = [&](const AnswerGenerator& generate_answer) -> Result<json> {
+      SEQSPLIT_ASSIGN_OR_RETURN(fields["text"], generate_answer(request));
+      return fields;
+    };
+    Result<json> result = co_await RunStep(generate_text);
+    result ? AddResult(id, *std::move(result)) : RecordFailure(result.error());
+  }
+
+  // Sections start in order, so only the text of the current document is kept.
+  Awaitable<void> ReadSection(size_t index) {
+    if (results_.contains(FormatNoteId(0, index))) co_return;
+    const ReviewDocument& document = review_.documents.at(review_.sections[index].document_index);
+    if (current_document_ != &document) {
+      Result<std::string> text = co_await ReadDocumentText(document);
+      if (!text) co_return RecordFailure(text.error());
+      current_document_ = &document;
+      current_text_ = *std::move(text);
+    }
+    json fields = {{"type", "section"}, {"label", FormatSectionLabel(review_, index)}};
+    ModelRequest request = BuildSectionRequest(review_, index, current_text_);
+    co_await GenerateText(FormatNoteId(0, index), std::move(fields), std::move(request));
+  }
+
+  Awaitable<void> AnswerBySections() {
+    size_t note_count = review_.sections.size();
+    const IndexedTask read_section = std::bind_front(&ReviewRun::ReadSection, this);
+    co_await RunTasks(note_count, open_document_count_, read_section);
+    for (int level = 0; status_ && note_count > 0 && !results_.contains(kAnswerResultId); ++level) {
+      std::vector<json> notes(note_count);
+      for (size_t index = 0; index < note_count; ++index)
+        notes[index] = results_.at(FormatNoteId(level, index));
+      const std::vector<std::span<const json>> groups = GroupNotes(review_, notes);
+      const IndexedTask merge_group = [&](size_t index) {
+        const bool is_final = groups.size() == 1;
+        const json fields =
+            is_final ? json{{"type", "answer"}, {"method", DescribeMethod(review_, results_)}}
+                     : json{{"type", "merge"}};
+        return GenerateText(is_final ? kAnswerResultId : FormatNoteId(level + 1, index), fields,
+                            BuildMergeRequest(review_, groups[index], is_final));
+      };
+      note_count = groups.size();
+      co_await RunTasks(note_count, open_document_count_, merge_group);
+    }
+  }
+
+  RequestContext& context_;
+  const ReviewStore& store_;
+  const Review& review_;
+  ReviewResults results_;
+  const bool is_streamed_;
+  InternalClient client_{context_};
+  size_t open_document_count_ = 1;
+  ReviewResults unstored_results_;
+  std::string events_;  // Not sent yet.
+  const ReviewDocument* current_document_ = nullptr;
+  std::string current_text_;
+  ApiStatus status_;
+  bool has_all_results_ = false;
+  bool is_finished_ = false;  // The results are stored too.
+};
+
+}  // namespace
+
+RouteResult RunReview(RequestContext& context, const ReviewStore& store, const Review& review,
+                      ReviewResults results, bool is_streamed) {
+  ReviewRun run(context, store, review, std::move(results), is_streamed);
+  co_return co_await run.RunSteps();
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,17 @@
+// The routes of reviews and checklists. A reference is {id, matterId}; `matterId` is absent for a private one.
+
+import { generateId } from "./client.js";
+
+export const formatReviewHash = ({ id, matterId }) => ["#reviews", id, matterId].filter(Boolean).join("/");
+
+export const formatReviewPath = (id) => `/v1/reviews/${encodeURIComponent(id)}`;
+
+/** Creates the review, or replaces the one with `id`. Returns the URL fragment that shows it. */
+export async function storeReview(client, { id = `rev_${generateId()}`, matterId }, body) {
+  await client.requestInMatter(matterId, "PUT", formatReviewPath(id), body);
+  return formatReviewHash({ id, matterId });
+}
+
+export function storeChecklist(client, { id = `chk_${generateId()}`, matterId }, body) {
+  return client.requestInMatter(matterId, "PUT", `/v1/checklists/${encodeURIComponent(id)}`, body);
+}

@@ -1,0 +1,162 @@
+// The form that defines a review table: its documents, its columns, and checklists of columns.
+
+import { Attachments } from "./attachments.js";
+import { createButton, createElement, createNotice, getElement } from "./dom.js";
+import { listItems } from "./matter_api.js";
+import { storeChecklist, storeReview } from "./review_api.js";
+
+const cloneTemplate = (id) => getElement(id).content.firstElementChild.cloneNode(true);
+
+export class ReviewEditor {
+  #checklists = [];
+  #documentChoices = []; // Each is {checkbox, document}, with an item of the request's `documents`.
+
+  /** `review` is absent for a new table. `onClose` receives the URL fragment of a stored one. */
+  constructor({ client, runAction, review, matterId, onClose }) {
+    Object.assign(this, { client, review, matterId, onClose });
+    this.form = cloneTemplate("review-editor-template");
+    this.find = (selector) => this.form.querySelector(selector);
+    this.attachments = new Attachments(this.form, client, () => {});
+    this.form.ondrop = (event) => {
+      if (event.dataTransfer.files.length === 0) return;
+      event.preventDefault();
+      event.stopPropagation();
+      document.body.classList.remove("dragging");
+      for (const file of event.dataTransfer.files) this.attachments.attachFile(file);
+    };
+    this.form.onsubmit = async (event) => {
+      event.preventDefault();
+      this.find(".start-review").disabled = true;
+      await runAction(() => this.#storeTable());
+      this.find(".start-review").disabled = false;
+    };
+    this.find(".cancel-review").onclick = () => runAction(() => onClose());
+    this.find(".add-column").onclick = () => this.#addColumn({}).querySelector("input").focus();
+    this.find(".review-matter").onchange = ({ target }) => {
+      this.matterId = target.value;
+      runAction(() => this.#showDocuments());
+    };
+    this.find(".checklist-choice").onchange = () => this.#applyChecklist();
+    this.find(".save-checklist").onclick = () => runAction(() => this.#saveChecklist());
+    this.find(".delete-checklist").onclick = () => runAction(() => this.#deleteChecklist());
+    this.find(".review-name").value = review?.name ?? "";
+    (review?.columns ?? [{}]).forEach((column) => this.#addColumn(column));
+  }
+
+  async showIn(content) {
+    const [matters] = await Promise.all([this.#readList("/v1/vector_stores"), this.#showChecklists(), this.#showDocuments()]);
+    this.editableMatterIds = matters.filter(({ role }) => role === "edit").map(({ id }) => id);
+    for (const { id, name, role } of matters) {
+      this.find(".review-matter").append(new Option(role === "edit" ? name : `${name} (the table stays private)`, id));
+      if (role === "edit") this.find(".checklist-matter").append(new Option(`Shared with ${name}`, id));
+    }
+    Object.assign(this.find(".review-matter"), { value: this.matterId ?? "", disabled: Boolean(this.review) });
+    content.replaceChildren(this.form);
+  }
+
+  async #readList(path) {
+    const { items, isComplete } = await listItems(this.client, path);
+    if (!isComplete) {
+      const text = "Some machines are off. Files or checklists may be missing here.";
+      this.find(".editor-notices").replaceChildren(createNotice("warning", text));
+    }
+    return items;
+  }
+
+  // A matter's files that an existing table lacks are listed unchecked.
+  async #showDocuments() {
+    const { matterId } = this;
+    const files = matterId ? await this.#readList(`/v1/vector_stores/${matterId}/files`) : [];
+    if (matterId !== this.matterId) return;
+    const rows = this.review?.documents ?? [];
+    const createChoice = (name, document, checked) => {
+      const checkbox = createElement("input", { type: "checkbox", checked });
+      return { checkbox, document, label: createElement("label", { className: "checkbox" }, checkbox, name) };
+    };
+    this.#documentChoices = [
+      ...rows.map(({ id, name }) => createChoice(name, { id }, true)),
+      ...files
+        .filter(({ id }) => !rows.some((row) => row.file_id === id))
+        .sort((left, right) => left.filename.localeCompare(right.filename))
+        .map(({ id, filename }) => createChoice(filename, { file_id: id }, !this.review)),
+    ];
+    this.find(".review-documents").replaceChildren(...this.#documentChoices.map(({ label }) => label));
+  }
+
+  #addColumn({ question = "", type = "string", rule = "" }) {
+    const row = cloneTemplate("review-column-template");
+    for (const [name, value] of Object.entries({ question, type, rule })) row.elements[name].value = value;
+    row.append(createButton("Remove", () => row.remove()));
+    this.find(".review-columns").append(row);
+    return row;
+  }
+
+  #listColumns() {
+    const columns = Array.from(this.find(".review-columns").children, ({ elements }) => ({
+      question: (elements.question.value.trim() || elements.rule.value.trim()).toWellFormed(),
+      type: elements.type.value,
+      rule: elements.rule.value.trim().toWellFormed(),
+    }));
+    return columns.filter(({ question }) => question);
+  }
+
+  #requireColumns() {
+    const columns = this.#listColumns();
+    if (columns.length === 0) throw new Error("Write at least one question.");
+    return columns;
+  }
+
+  #getChosenChecklist() {
+    return this.#checklists[this.find(".checklist-choice").selectedIndex - 1];
+  }
+
+  async #showChecklists() {
+    this.#checklists = await this.#readList("/v1/checklists");
+    const options = this.#checklists.map(({ name, matter_name: matter }) => new Option(matter ? `${name} (${matter})` : name));
+    this.find(".checklist-choice").replaceChildren(new Option("Add a checklist's questions…"), ...options);
+    this.find(".checklist-choice").hidden = options.length === 0;
+    this.find(".delete-checklist").hidden = true;
+  }
+
+  #applyChecklist() {
+    const checklist = this.#getChosenChecklist();
+    this.find(".delete-checklist").hidden = !checklist;
+    if (!checklist) return;
+    const columns = [...this.#listColumns(), ...checklist.columns];
+    const distinctColumns = new Map(columns.map((column) => [`${column.question}\n${column.rule}`, column]));
+    this.find(".review-columns").replaceChildren();
+    distinctColumns.forEach((column) => this.#addColumn(column));
+  }
+
+  async #saveChecklist() {
+    const name = this.find(".checklist-name").value.trim();
+    if (!name) throw new Error("Name the checklist first.");
+    const matterId = this.find(".checklist-matter").value || null;
+    const columns = this.#requireColumns();
+    const existing = this.#checklists.find((checklist) => checklist.name === name && checklist.matter_id === matterId);
+    if (existing && !confirm(`Replace the checklist “${name}”?`)) return;
+    await storeChecklist(this.client, { id: existing?.id, matterId }, { name, columns });
+    this.find(".editor-notices").replaceChildren(createNotice("success", `Saved “${name}”.`));
+    await this.#showChecklists();
+  }
+
+  async #deleteChecklist() {
+    const { id, name, matter_id: matterId } = this.#getChosenChecklist();
+    if (!confirm(`Delete the checklist “${name}”?`)) return;
+    await this.client.requestInMatter(matterId, "DELETE", `/v1/checklists/${encodeURIComponent(id)}`);
+    await this.#showChecklists();
+  }
+
+  async #storeTable() {
+    const columns = this.#requireColumns();
+    const attachedDocuments = await this.attachments.waitForDocuments(new AbortController().signal);
+    const documents = [
+      ...this.#documentChoices.filter(({ checkbox }) => checkbox.checked).map(({ document }) => document),
+      ...attachedDocuments.map(({ name, text, warnings }) => ({ name, text, warnings })),
+    ];
+    if (documents.length === 0) throw new Error("Choose a matter, or add files.");
+    const name = this.find(".review-name").value.trim() || `Review of ${documents.length} document(s)`;
+    const matterId = this.editableMatterIds.find((id) => id === this.matterId);
+    await this.onClose(await storeReview(this.client, { id: this.review?.id, matterId }, { name, documents, columns }));
+  }
+}

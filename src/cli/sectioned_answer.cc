@@ -1,0 +1,62 @@
+#include "cli/sectioned_answer.h"
+
+#include <cstdio>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "cli/cluster_client.h"
+
+namespace seqsplit {
+
+using nlohmann::json;
+
+Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocument> documents,
+                            const std::string& question, const PrintOptions& options) {
+  ClusterEndpoints endpoints{failover.node_urls, failover.api_key, failover.ca_file};
+  const std::string path = "/v1/reviews/rev_" + EncodeHex(GenerateRandomBytes(16));
+  json body = {{"question", question}};
+  for (const PromptDocument& document : documents)
+    body["documents"].push_back({{"name", document.name}, {"text", document.text}});
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const json review,
+      RequestJson(endpoints, {.method = "PUT", .path = path, .body = std::move(body)}));
+  const int section_count = review.value("section_count", 0);
+  if (!options.is_quiet) {
+    fmt::print(stderr, "seqsplit: the text exceeds the context limit; reading it in {} sections\n",
+               section_count);
+  }
+
+  int read_count = 0;
+  const auto print_event = [&](const json& event) {
+    if (options.prints_json) fmt::print("{}\n", event.dump());
+    const json result =
+        options.prints_json ? json::object() : event.value("result", json::object());
+    const std::string type = result.value("type", "");
+    const std::string text = RemoveControlCharacters(result.value("text", ""));
+    const std::string response_id = result.value("/response_ids/0"_json_pointer, "");
+    if (type == "section" && !options.is_quiet) {
+      fmt::print(stderr, "seqsplit: {} of {} read: {} ({})\n{}\n\n", ++read_count, section_count,
+                 RemoveControlCharacters(result.value("label", "")), response_id, text);
+    }
+    if (type == "answer") fmt::print("{}\n", text);
+    std::fflush(stdout);
+    if (type != "answer") return;
+    if (result.value("is_truncated", false))
+      fmt::print(stderr, "seqsplit: the answer reached its length limit\n");
+    fmt::print(stderr, "seqsplit: {} ({})\n", result.value("method", ""), response_id);
+  };
+  AnswerPrinter printer(options);
+  failover.path = path + "/run";
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const std::string node_url,
+      StreamChatCompletion(failover, nlohmann::ordered_json::object(),
+                           {.on_chunk = print_event,
+                            .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)}));
+  // The records expire like those of any other answer, but the review would keep the text.
+  endpoints.urls.insert(endpoints.urls.begin(), node_url);
+  SEQSPLIT_RETURN_IF_ERROR(
+      RequestJson(endpoints, {.method = "DELETE", .path = path + "?keep_records=true"}));
+  return {};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,1 @@
+seqsplit_add_module(reviews DEPENDS seqsplit_exports seqsplit_extraction seqsplit_library)

@@ -1,0 +1,132 @@
+#include "reviews/sections.h"
+
+#include <algorithm>
+#include <array>
+
+#include "documents/document.h"
+#include "selection/text_pattern.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxSectionByteCount = 24'000;  // About 5,000 tokens.
+constexpr size_t kMaxNoteGroupByteCount = 64'000;
+constexpr size_t kMinInputByteCount = 64;
+constexpr int kMaxNoteTokenCount = 1024;
+constexpr int kMaxAnswerTokenCount = 4096;
+constexpr int kContextTokensPerAnswerToken = 8;
+
+// A token has at least one byte, so an input of this size leaves half of the context in any script.
+size_t LimitInputBytes(const Review& review, size_t byte_count) {
+  return std::clamp<size_t>(review.context_token_limit / 2, kMinInputByteCount, byte_count);
+}
+
+int LimitAnswerTokens(const Review& review, int token_count) {
+  return std::min(token_count, review.context_token_limit / kContextTokensPerAnswerToken);
+}
+
+// Returns the size of the first section of `text`, which is at least 3/4 of `max_byte_count`.
+size_t FindSectionSize(std::string_view text, size_t max_byte_count) {
+  static const std::array kBoundaries = {
+      TextPattern(R"([\n\f](?= *(?:ARTICLE|Article|SCHEDULE|EXHIBIT|\d{1,3}\.) +[A-Z\d]))"),
+      TextPattern(R"(\.\s*[\n\f])"), TextPattern(R"(\.\s)"), TextPattern(R"([ \n\f])")};
+  if (text.size() <= max_byte_count) return text.size();
+  const std::string_view prefix = text.substr(0, max_byte_count);
+  for (const TextPattern& boundary : kBoundaries) {
+    const auto matches = boundary.FindAllMatches(prefix.substr(max_byte_count / 4 * 3));
+    if (!matches.empty()) return matches.back()[0].end() - text.begin();
+  }
+  return prefix.size() - MeasurePartialCharacter(prefix);
+}
+
+std::string FormatNote(const json& note) {
+  const std::string label = note.value("label", "");
+  return fmt::format("{}{}\n\n", label.empty() ? "" : "Notes on " + label + ":\n",
+                     note.value("text", ""));
+}
+
+}  // namespace
+
+void AppendSections(Review& review, size_t document_index, std::string_view text) {
+  int page = text.contains(kPageBreak) ? 1 : 0;
+  for (size_t begin = 0; begin < text.size();) {
+    const size_t end =
+        begin + FindSectionSize(text.substr(begin), LimitInputBytes(review, kMaxSectionByteCount));
+    const int last_page =
+        page + static_cast<int>(std::count(&text[begin], &text[end - 1], kPageBreak));
+    review.sections.push_back({document_index, begin, end, page, last_page});
+    page = last_page + (text[end - 1] == kPageBreak);
+    begin = end;
+  }
+}
+
+std::string FormatSectionLabel(const Review& review, size_t section_index) {
+  const DocumentSection& section = review.sections.at(section_index);
+  std::string label =
+      fmt::format("{}, part {} of {}", review.documents.at(section.document_index).name,
+                  section_index + 1, review.sections.size());
+  if (section.first_page == 0) return label;
+  return section.first_page == section.last_page
+             ? fmt::format("{}, page {}", label, section.first_page)
+             : fmt::format("{}, pages {}-{}", label, section.first_page, section.last_page);
+}
+
+ModelRequest BuildSectionRequest(const Review& review, size_t section_index,
+                                 std::string_view document_text) {
+  const DocumentSection& section = review.sections.at(section_index);
+  return BuildDocumentRequest(
+      {FormatSectionLabel(review, section_index),
+       document_text.substr(section.begin, section.end - section.begin)},
+      fmt::format("Question: {}\n\nThe text above is only one part of a longer document. Write "
+                  "brief notes, as a list, of what this part contributes to the answer. Keep "
+                  "section numbers, names, amounts, dates and exceptions exact. If it contributes "
+                  "nothing, write only \"Nothing relevant.\"",
+                  review.question),
+      LimitAnswerTokens(review, kMaxNoteTokenCount));
+}
+
+std::vector<std::span<const json>> GroupNotes(const Review& review, std::span<const json> notes) {
+  std::vector<std::span<const json>> groups;
+  while (!notes.empty()) {
+    size_t note_count = 0;
+    for (size_t byte_count = 0; note_count < notes.size(); ++note_count) {
+      byte_count += FormatNote(notes[note_count]).size();
+      if (note_count >= 2 && byte_count > LimitInputBytes(review, kMaxNoteGroupByteCount)) break;
+    }
+    groups.push_back(notes.first(note_count));
+    notes = notes.subspan(note_count);
+  }
+  return groups;
+}
+
+ModelRequest BuildMergeRequest(const Review& review, std::span<const json> notes, bool is_final) {
+  std::string text;
+  for (const json& note : notes) text += FormatNote(note);
+  const char* instruction =
+      is_final ? "The notes above cover every part of the document, in order. Answer the question "
+                 "for the document as a whole, from the first notes to the last. Use only the "
+                 "notes, and do not mention them or the parts."
+               : "The notes above cover consecutive parts of a longer document. Merge them into "
+                 "one shorter list of notes for this question, without repetition. Keep every "
+                 "distinct item with its section number.";
+  return BuildDocumentRequest(
+      {.text = text}, fmt::format("Question: {}\n\n{}", review.question, instruction),
+      LimitAnswerTokens(review, is_final ? kMaxAnswerTokenCount : kMaxNoteTokenCount));
+}
+
+std::string DescribeMethod(const Review& review, const ReviewResults& results) {
+  std::string method = fmt::format(
+      "The model read the text in {} section(s), took notes on each, and answered from the notes. "
+      "It can miss details, and terms that depend on another section. Quotations were not checked.",
+      review.sections.size());
+  const auto truncated_count = std::ranges::count_if(
+      results, [](const auto& entry) { return entry.second.value("is_truncated", false); });
+  if (truncated_count == 0) return method;
+  return fmt::format("{} {} note(s) reached the length limit, so items can be missing.", method,
+                     truncated_count);
+}
+
+}  // namespace seqsplit

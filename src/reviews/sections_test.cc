@@ -1,0 +1,63 @@
+#include "reviews/sections.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+
+TEST(SectionsTest, SectionsCoverAnyTextOnceAndFitTheContext) {
+  const std::vector<std::string> pieces = {"契約", "word", " ", ".", "\n", "\f", "\n12. Term "};
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (size_t piece_count = 1; piece_count <= pieces.size(); ++piece_count) {
+    std::string text;
+    while (text.size() < 20'000) text += pieces[random() % piece_count];
+    Review review{.context_token_limit = 1000};
+    AppendSections(review, 0, text);
+    std::string joined_text;
+    for (const DocumentSection& section : review.sections) {
+      const std::string part = text.substr(section.begin, section.end - section.begin);
+      EXPECT_TRUE(IsValidUtf8(part));
+      EXPECT_LE(part.size(), 500);
+      EXPECT_EQ(section.first_page, text.contains('\f') + std::ranges::count(joined_text, '\f'));
+      joined_text += part;
+    }
+    EXPECT_EQ(joined_text, text);
+  }
+}
+
+TEST(SectionsTest, SectionEndsBeforeAHeading) {
+  const std::string text =
+      std::string(400, 'a') + "\fb.\n7. Rent\nIt is due. " + std::string(300, 'c');
+  Review review{.documents = {{.name = "lease.pdf"}}, .context_token_limit = 1000};
+  AppendSections(review, 0, text);
+  ASSERT_EQ(review.sections.size(), 2);
+  EXPECT_THAT(text.substr(review.sections[1].begin), testing::StartsWith("7. Rent"));
+  EXPECT_EQ(FormatSectionLabel(review, 0), "lease.pdf, part 1 of 2, pages 1-2");
+  EXPECT_EQ(FormatSectionLabel(review, 1), "lease.pdf, part 2 of 2, page 2");
+}
+
+TEST(SectionsTest, GroupsAreFewerThanNotesOfAnyLength) {
+  const Review review{.context_token_limit = 1000};
+  const auto count_groups = [&](size_t note_size) {
+    return GroupNotes(review, std::vector<json>(9, {{"text", std::string(note_size, 'a')}})).size();
+  };
+  EXPECT_EQ(count_groups(10), 1);
+  EXPECT_EQ(count_groups(150), 3);
+  EXPECT_EQ(count_groups(2000), 5);
+}
+
+TEST(SectionsTest, MethodNamesTruncatedNotes) {
+  const ReviewResults results = {{"a", {{"is_truncated", true}}}, {"b", {{"is_truncated", false}}}};
+  EXPECT_THAT(DescribeMethod({}, results),
+              testing::HasSubstr("1 note(s) reached the length limit"));
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -237,7 +237,8 @@ Result<NodeSettings> NodeOptions::BuildSettings(std::string secret) const {
   if (result.machine_id.empty()) result.machine_id = ReadMachineId();
   result.memory_budget_bytes = memory_budget_mb << 20;
   if (context_disk_mb >= 0) result.context_disk_bytes = context_disk_mb << 20;
-  result.enrolment_id = ParseEnrolmentId(result.secret).value_or("");
+  if (const auto token = ParseEnrolmentToken(result.secret))
+    result.enrolment_id = token->enrolment_id;
   if (is_lend_only && !result.IsWorker()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "--lend-only needs the enrolment token that `seqsplit workers enrol` prints, "

@@ -16,14 +16,9 @@
 #include "cluster/worker/worker.h"
 #include "cluster/worker_nodes/worker_registry.h"
 #include "cluster/worker_nodes/worker_relay.h"
+#include "cluster/worker_nodes/worker_restrictions.h"
 
 namespace seqsplit {
-namespace {
-
-// Precedes the cache scope of a person whom an admin keeps off workers.
-constexpr std::string_view kRestrictedScopePrefix = "restricted/";
-
-}  // namespace
 
 struct NodeCore::Components {
   Components(CoreSettings settings, StoreSnapshot snapshot, Instant now)
@@ -65,9 +60,7 @@ struct NodeCore::Components {
       return replication.IsRevoked(principal);
     };
     session.may_use_workers = [this](const wire::ResponseHeader& header) {
-      return !worker_restrictions.contains(header.principal()) &&
-             !worker_restrictions.contains(header.cache_scope()) &&
-             !header.cache_scope().starts_with(kRestrictedScopePrefix);
+      return worker_restrictions.AllowsWorkers(header.principal(), header.cache_scope());
     };
     is_model_replaced = std::move(settings.is_model_replaced);
     ApplySettings(std::move(settings.initial_registry_entries));
@@ -140,40 +133,34 @@ struct NodeCore::Components {
     worker.HandleConnectionReset(reset.peer);
   }
 
-  // A task that uses the first blocks of a span receives all of it. So a restricted `principal`
-  // must share no span with a member of their group whose requests run on workers.
-  void SeparateRestrictedScope(const std::string& principal, std::string& cache_scope) const {
-    if (!cache_scope.empty() && worker_restrictions.contains(principal))
-      cache_scope.insert(0, kRestrictedScopePrefix);
-  }
-
   void HandleInput(CallStarted started) {
     const CallId call_id = started.call_id;
-    std::visit(Overloaded{[&](GenerateCall& call) {
-                            SeparateRestrictedScope(call.header.principal(),
-                                                    *call.header.mutable_cache_scope());
-                            gateway.HandleGenerateCall(call_id, std::move(call));
-                          },
-                          [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
-                          [&](PrefillCall& call) {
-                            SeparateRestrictedScope(call.principal, call.cache_scope);
-                            gateway.HandlePrefillCall(call_id, call);
-                          },
-                          [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
-                          [&](SelectStoredContextsCall& call) {
-                            worker.HandleSelectStoredContextsCall(call_id, call);
-                          },
-                          [&](ReadStatusCall& call) {
-                            core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
-                          },
-                          [&](ReadRegistryCall& call) {
-                            if (call.requires_lease) return replication.HandleCall(call_id, call);
-                            core.outbox.client_events.emplace_back(
-                                call_id,
-                                RegistryRead{replication.ListRegistryEntries(call.key_prefix)});
-                          },
-                          [&](auto&) { replication.HandleCall(call_id, started.call); }},
-               started.call);
+    std::visit(
+        Overloaded{[&](GenerateCall& call) {
+                     call.header.set_cache_scope(worker_restrictions.QualifyCacheScope(
+                         call.header.principal(), call.header.cache_scope()));
+                     gateway.HandleGenerateCall(call_id, std::move(call));
+                   },
+                   [&](ResumeCall& call) { gateway.HandleResumeCall(call_id, call); },
+                   [&](PrefillCall& call) {
+                     call.cache_scope =
+                         worker_restrictions.QualifyCacheScope(call.principal, call.cache_scope);
+                     gateway.HandlePrefillCall(call_id, call);
+                   },
+                   [&](PauseFlexCall&) { worker.HandlePauseFlexCall(call_id); },
+                   [&](SelectStoredContextsCall& call) {
+                     worker.HandleSelectStoredContextsCall(call_id, call);
+                   },
+                   [&](ReadStatusCall& call) {
+                     core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
+                   },
+                   [&](ReadRegistryCall& call) {
+                     if (call.requires_lease) return replication.HandleCall(call_id, call);
+                     core.outbox.client_events.emplace_back(
+                         call_id, RegistryRead{replication.ListRegistryEntries(call.key_prefix)});
+                   },
+                   [&](auto&) { replication.HandleCall(call_id, started.call); }},
+        started.call);
   }
 
   void HandleInput(CallClosed closed) {
@@ -218,9 +205,8 @@ struct NodeCore::Components {
     core.outbox.purged_principals = replication.TakeNewPurges();
     for (const wire::ContextErasure& erasure : erasures) {
       // Embeddings never reach a worker, so their scope has no prefix.
-      std::string scope = erasure.cache_scope();
-      if (scope.starts_with(kRestrictedScopePrefix)) scope.erase(0, kRestrictedScopePrefix.size());
-      core.outbox.erased_scopes.push_back({erasure.principal(), std::move(scope)});
+      core.outbox.erased_scopes.push_back(
+          {erasure.principal(), GetUnqualifiedCacheScope(erasure.cache_scope())});
     }
     if (has_new_deletion || !erasures.empty() || !core.outbox.purged_principals.empty()) {
       worker.ApplyErasures(erasures);
@@ -264,6 +250,12 @@ struct NodeCore::Components {
     applied_setting_entries = std::move(entries);
   }
 
+  void ApplyWorkerRestrictions() {
+    const WorkerRestrictions updated(
+        ListRestrictedScopes(std::bind_front(&Replication::ListRegistryEntries, &replication)));
+    if (std::exchange(worker_restrictions, updated) != updated) relay.ApplyErasures({});
+  }
+
   void ApplyRegistry() {
     const uint64_t revision = replication.GetRegistryRevision();
     if (std::exchange(applied_registry_revision, revision) == revision) return;
@@ -274,8 +266,7 @@ struct NodeCore::Components {
     for (const auto& [key, value] : replication.ListRegistryEntries(std::string(kRemovalKeyPrefix)))
       membership.RemoveMember(key.substr(kRemovalKeyPrefix.size()));
     directory.CopyMembers();
-    worker_restrictions =
-        ListRestrictedScopes(std::bind_front(&Replication::ListRegistryEntries, &replication));
+    ApplyWorkerRestrictions();
     relay.SetExclusions(
         ListActiveEntries(replication.ListRegistryEntries(std::string(kWorkerExclusionKeyPrefix))));
   }
@@ -329,7 +320,7 @@ struct NodeCore::Components {
   Worker worker;
   Gateway gateway;
   WorkerRelay relay;
-  std::set<std::string> worker_restrictions;
+  WorkerRestrictions worker_restrictions;
   std::shared_ptr<const ClusterSettings> cluster_settings;
   std::function<bool(const RegistryReader&)> is_model_replaced;
   RegistryEntries applied_setting_entries;

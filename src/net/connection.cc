@@ -150,14 +150,23 @@ bool Connection::HasPeerProof(const google::protobuf::RepeatedPtrField<std::stri
 
 PeerProof Connection::GetPeerProof() const {
   const PeerTrust& trust = credentials_.trust;
+  if (trust.secrets.empty()) return {.key_fingerprint = peer_key_fingerprint_};
   return {peer_key_fingerprint_, HasPeerProof(peer_hello_.secret_proofs(), trust.secrets.back()) ||
                                      HasListedKey(trust.trusted_keys, peer_hello_.node_id())};
 }
 
+bool Connection::HasEnrolmentSignature(const std::string& enrolment_id) const {
+  const auto entry = credentials_.trust.enrolment_keys.find(enrolment_id);
+  if (entry == credentials_.trust.enrolment_keys.end()) return false;
+  const EnrolmentKeys& keys = entry->second;
+  if (verified_public_key_ != keys.peer_public_key &&
+      keys.VerifyPeerSignature(BuildProofMessage(!is_server_), peer_hello_.enrolment_signature()))
+    verified_public_key_ = keys.peer_public_key;
+  return verified_public_key_ == keys.peer_public_key;
+}
+
 std::string Connection::FindWorkerRejection() const {
-  const auto& keys = credentials_.trust.enrolment_keys;
-  const auto key = keys.find(peer_hello_.enrolment_id());
-  if (!is_server_ || key == keys.end() || !HasPeerProof(peer_hello_.secret_proofs(), key->second))
+  if (!is_server_ || !HasEnrolmentSignature(peer_hello_.enrolment_id()))
     return "the enrolment token is wrong, has expired or was revoked";
   const std::string& worker = peer_hello_.node_id();
   if (worker != BuildWorkerId(worker, peer_key_fingerprint_) ||
@@ -168,6 +177,11 @@ std::string Connection::FindWorkerRejection() const {
 
 std::string Connection::FindRejection() const {
   if (IsWorkerId(peer_hello_.node_id())) return FindWorkerRejection();
+  if (!credentials_.enrolment_id.empty()) {
+    return HasEnrolmentSignature(credentials_.enrolment_id)
+               ? FindProtocolMismatch()
+               : "it is not a storage node of the cluster that issued the enrolment token";
+  }
   const PeerTrust& trust = credentials_.trust;
   const std::string& peer = peer_hello_.node_id();
   if (const uint64_t cluster_id = peer_hello_.cluster_id();
@@ -223,8 +237,12 @@ void Connection::CloseAfter(std::chrono::milliseconds timeout) {
   });
 }
 
+std::string Connection::BuildProofMessage(bool is_from_server) const {
+  return (is_from_server ? "server" : "client") + channel_binding_;
+}
+
 std::string Connection::ComputeProof(const std::string& secret, bool is_from_server) const {
-  const std::string message = (is_from_server ? "server" : "client") + channel_binding_;
+  const std::string message = BuildProofMessage(is_from_server);
   std::string proof(SHA256_DIGEST_LENGTH, '\0');
   if (HMAC(EVP_sha256(), secret.data(), secret.size(),
            reinterpret_cast<const unsigned char*>(message.data()), message.size(),
@@ -244,9 +262,11 @@ void Connection::AddIdentity(wire::Hello& hello) const {
   hello.set_is_address_detected(credentials_.is_address_detected);
   hello.set_cluster_id(credentials_.trust.cluster_id);
   hello.set_enrolment_id(credentials_.enrolment_id);
-  if (IsWorkerId(peer_hello_.node_id())) {
-    return hello.add_secret_proofs(
-        ComputeProof(credentials_.trust.enrolment_keys.at(peer_hello_.enrolment_id()), is_server_));
+  const bool is_worker = !credentials_.enrolment_id.empty();
+  if (is_worker || IsWorkerId(peer_hello_.node_id())) {
+    const EnrolmentKeys& keys = credentials_.trust.enrolment_keys.at(
+        is_worker ? credentials_.enrolment_id : peer_hello_.enrolment_id());
+    return hello.set_enrolment_signature(keys.SignMessage(BuildProofMessage(is_server_)));
   }
   for (const std::string& secret : credentials_.trust.secrets) {
     hello.add_secret_proofs(ComputeProof(secret, is_server_));

@@ -6,6 +6,7 @@
 #include <boost/asio/ssl.hpp>
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "net/coroutine.h"
@@ -76,10 +77,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void CloseAfter(std::chrono::milliseconds timeout);
+  std::string BuildProofMessage(bool is_from_server) const;
   std::string ComputeProof(const std::string& secret, bool is_from_server) const;
   bool HasListedKey(const std::map<std::string, std::string>& keys, const std::string& peer) const;
   bool HasPeerProof(const google::protobuf::RepeatedPtrField<std::string>& proofs,
                     const std::string& secret) const;
+  bool HasEnrolmentSignature(const std::string& enrolment_id) const;
   std::string FindWorkerRejection() const;
   void AddSuccessorProofs(wire::Hello& hello) const;
   [[noreturn]] void ThrowRejection(const std::string& address, const std::string& peer) const;
@@ -96,6 +99,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string channel_binding_;
   std::string peer_key_fingerprint_;
   wire::Hello peer_hello_;
+  // The key that has verified `peer_hello_`. Each change of the trust checks all connections.
+  mutable std::optional<std::string> verified_public_key_;
 };
 
 }  // namespace seqsplit

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/enrolment_keys.h"
 #include "base/error.h"
 #include "base/send_order.h"
 #include "net/address.h"
@@ -46,7 +47,7 @@ struct Frame {
 // Decides which peers are accepted, in both directions: one that is not removed, and that proves
 // knowledge of the newest secret or has a key that is listed here for its node ID.
 struct PeerTrust {
-  std::vector<std::string> secrets;                 // Oldest first. Not empty.
+  std::vector<std::string> secrets;                 // Oldest first. Empty only on a worker.
   std::map<std::string, std::string> trusted_keys;  // Each counts as the newest secret.
   std::set<std::string> removed_nodes;
   // Only these can tell this node that it was removed. See ComputeKeyFingerprint.
@@ -61,7 +62,8 @@ struct PeerTrust {
   std::map<uint64_t, std::vector<std::string>> predecessor_tokens;
   bool has_lease = false;                   // The secrets and keys are then those of a majority.
   uint32_t activated_protocol_version = 0;  // A peer with only earlier ones is rejected.
-  std::map<std::string, std::string> enrolment_keys;  // By ID. A worker node must prove one.
+  // Of this node's role, by enrolment ID. Only they authenticate a worker node's connections.
+  std::map<std::string, EnrolmentKeys> enrolment_keys;
 
   bool operator==(const PeerTrust&) const = default;
 };
@@ -89,7 +91,7 @@ struct TransportSettings {
   // The advertised host is one interface's address, which can change. Peers then dial the address
   // that this node's connections come from, and a PeerBeacon announces it to disconnected ones.
   bool is_address_detected = false;
-  // Set for a worker node, which listens on no address. `trust.secrets` is that enrolment's key.
+  // Set for a worker node, which listens on no address. `trust` has only that enrolment's keys.
   std::string enrolment_id;
 };
 

@@ -8,6 +8,7 @@
 #include <list>
 #include <thread>
 
+#include "base/worker_id.h"
 #include "net/certificate.h"
 
 namespace seqsplit {
@@ -38,12 +39,21 @@ struct TestNode {
 // All nodes run on one event loop and listen on loopback.
 class TransportTest : public testing::Test {
  protected:
-  TestNode& StartNode(const std::string& node_id, PeerTrust trust = {{"first secret"}}) {
+  TestNode& StartNode(std::string node_id, PeerTrust trust = {{"first secret"}},
+                      const std::string& enrolment_id = "") {
     TestNode& node = nodes_.emplace_back();
+    if (!enrolment_id.empty())
+      node_id = BuildWorkerId(node_id, ComputeKeyFingerprint(node.private_key).value());
     node.transport =
         Transport::Listen(
             event_loop_,
-            {node_id, {"127.0.0.1", 0}, {"127.0.0.1", 0}, node.private_key, std::move(trust)},
+            {node_id,
+             {"127.0.0.1", 0},
+             {"127.0.0.1", 0},
+             node.private_key,
+             std::move(trust),
+             /*is_address_detected=*/false,
+             enrolment_id},
             {[&node](const std::string&, Frame frame) { node.frames.push_back(std::move(frame)); },
              [&node](const std::string&, PeerEvent event) { node.events.push_back(event); }})
             .value();
@@ -88,6 +98,25 @@ TEST_F(TransportTest, DeliversFramesInOrderWithTheirAttachments) {
   // kActive depends on how long the large frame takes.
   std::erase(second.events, PeerEvent::kActive);
   EXPECT_THAT(second.events, ElementsAre(PeerEvent::kAuthenticated, PeerEvent::kConnected));
+}
+
+TEST_F(TransportTest, EnrolmentKeysAuthenticateOnlyTheirOwnRole) {
+  const auto get_rejection = [&](const EnrolmentKeys& worker_keys,
+                                 const EnrolmentKeys& server_keys) {
+    const TestNode& worker = StartNode("laptop", {.enrolment_keys = {{"id", worker_keys}}}, "id");
+    const TestNode& server =
+        StartNode("server", {.secrets = {"secret"}, .enrolment_keys = {{"id", server_keys}}});
+    worker.transport->AddPeer("server", server.transport->GetAdvertisedAddress());
+    EXPECT_TRUE(RunUntil([&] { return worker.IsRejected() || worker.IsConnected(); }));
+    return worker.transport->GetLastRejection();
+  };
+  const auto [worker_keys, storage_keys] = GenerateEnrolmentKeys();
+  EXPECT_EQ(get_rejection(worker_keys, storage_keys), "");
+  EXPECT_THAT(get_rejection(worker_keys, {worker_keys.private_key, storage_keys.peer_public_key}),
+              HasSubstr("not a storage node"));
+  EXPECT_THAT(get_rejection({storage_keys.private_key, worker_keys.peer_public_key}, storage_keys),
+              HasSubstr("token is wrong"));
+  EXPECT_THAT(get_rejection({}, {}), HasSubstr("token is wrong"));
 }
 
 TEST_F(TransportTest, ReportsASuccessorOnlyIfItProvesAToken) {

@@ -133,7 +133,8 @@ void CoreDriver::SynchronizeMembers() {
   trust.activated_protocol_version = ReadActivatedProtocolVersion(core_);
   for (const auto& [id, enrolment] :
        ParseEnrolments(core_.ListRegistryEntries(std::string(kEnrolmentKeyPrefix)))) {
-    if (enrolment.expiry_unix_ms() > ReadWallClockMs()) trust.enrolment_keys[id] = enrolment.key();
+    if (enrolment.expiry_unix_ms() > ReadWallClockMs())
+      trust.enrolment_keys[id] = {enrolment.storage_private_key(), enrolment.worker_public_key()};
   }
   const bool has_new_trust = std::exchange(trust_, trust) != trust;
   if (has_new_trust) {

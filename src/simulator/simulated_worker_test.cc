@@ -146,6 +146,16 @@ TEST(WorkerNodeTest, RestrictedPersonGetsNoWorkerAfterACrashEither) {
     EXPECT_EQ(worker.GetCore().CountCacheBytes(), 0);
 }
 
+TEST(WorkerNodeTest, RestrictionErasesEarlierContextsFromTheWorkers) {
+  Office office(2);
+  office.RunRequest("ada");
+  auto& workers = office.cluster.GetWorkers();
+  office.RunCall(WriteRegistryCall{std::string(kWorkerRestrictionKeyPrefix) + "bob", "restricted"});
+  for (SimulatedWorker& worker : workers) ASSERT_GT(worker.GetCore().CountCacheBytes(), 0);
+  office.RunCall(WriteRegistryCall{std::string(kWorkerRestrictionKeyPrefix) + "ada", "restricted"});
+  for (SimulatedWorker& worker : workers) EXPECT_EQ(worker.GetCore().CountCacheBytes(), 0);
+}
+
 TEST(WorkerNodeTest, DeletionErasesTheCachesWithoutWaitingForASuspendedWorker) {
   Office office(2);
   const std::string response_id = office.RunRequest("ada").history.response_id;

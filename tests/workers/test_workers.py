@@ -136,6 +136,39 @@ def test_restricted_person_shares_no_context_with_an_unrestricted_one(start_clus
     assert count_cached_tokens(unrestricted_colleague) == 0
 
 
+def test_restriction_covers_contexts_that_were_cached_before_it(start_cluster):
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    author, colleague = (
+        node.request_json("/v1/admin/keys", {"name": name, "group": "partners"})
+        for name in ("Ada", "Bob")
+    )
+
+    def count_cached_tokens(key):
+        body = build_chat_body("instructions " * 50 + key["id"])
+        usage = node.request_json(CHAT_PATH, body, api_key=key["api_key"])["usage"]
+        return usage["prompt_tokens_details"]["cached_tokens"]
+
+    wait_until(lambda: count_cached_tokens(author))
+    cluster.run_command("workers", "restrict", author["id"])
+    assert count_cached_tokens(colleague) == 0
+    wait_until(lambda: count_cached_tokens(colleague))
+
+
+def test_prompt_that_needs_an_absent_worker_can_be_retried(small_cluster):
+    cluster = small_cluster
+    laptop = start_worker(cluster, "laptop", *WORKER_FLAGS)
+    node = cluster.nodes[0]
+    restricted_key = create_key(cluster, "Ada")
+    cluster.run_command("workers", "restrict", restricted_key["id"])
+    node.complete_chat(LONG_PROMPT)
+    laptop.stop()
+    wait_until(lambda: not any(list_usable_workers(member) for member in cluster.nodes))
+    body = build_chat_body("unseen " + LONG_PROMPT)
+    assert node.request_json(CHAT_PATH, body, expected_status=503)["error"]["code"] == "busy"
+    node.request_json(CHAT_PATH, body, expected_status=413, api_key=restricted_key["api_key"])
+
+
 def test_enrolment_expires_and_is_revoked_without_a_new_secret(start_cluster):
     cluster = start_cluster(node_count=2)
     node = cluster.nodes[0]

@@ -2,7 +2,6 @@
 
 #include "api/people/people.h"
 #include "api/routes/admin_change.h"
-#include "base/crypto.h"
 #include "base/wall_clock.h"
 #include "cluster/worker_nodes/worker_registry.h"
 
@@ -78,11 +77,12 @@ ApiResult<AdminChange> ParseEnrolmentCreation(const RequestContext& context) {
     fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
   enrolment.set_expiry_unix_ms(ParseExpiry(fields));
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  const std::string token = FormatEnrolmentToken(GenerateRandomBytes(kEnrolmentTokenByteCount));
-  const std::string id = ParseEnrolmentId(token).value();
-  enrolment.set_key(ComputeEnrolmentKey(token));
+  const std::string id = GenerateEnrolmentId();
+  const EnrolmentKeyPair keys = GenerateEnrolmentKeys();
+  enrolment.set_storage_private_key(keys.storage_node.private_key);
+  enrolment.set_worker_public_key(keys.storage_node.peer_public_key);
   json reply = FormatEnrolment(id, enrolment);
-  reply["token"] = token;
+  reply["token"] = FormatEnrolmentToken({id, keys.worker});
   return AdminChange{
       [id, enrolment](const RegistryReader& read_registry) -> Result<RegistryChange> {
         if (read_registry(std::string(kEnrolmentKeyPrefix)).size() >= kMaxEnrolmentCount) {

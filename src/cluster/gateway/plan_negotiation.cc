@@ -237,6 +237,8 @@ CallFailed PlanNegotiation::DecodeRefusal(const wire::PlanReply::Refusal& refusa
   const auto code = static_cast<ErrorCode>(refusal.error_code());
   // The nodes that were excluded for refusing a grant can take the request later.
   if (!request_.excluded_nodes().empty()) return MakeBusyRefusal("a node has no capacity left");
+  if (refusal.fits_absent_worker() && context_.may_use_workers(header_))
+    return MakeBusyRefusal("the request needs the memory of a worker that is absent");
   if (code == ErrorCode::kDeadlineUnreachable &&
       (send_time_ - creation_time_ >= context_.timing.progress_interval ||
        (deadline_ >= kMinParsingDelay &&

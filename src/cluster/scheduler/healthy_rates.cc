@@ -28,7 +28,11 @@ void HealthyRates::RecordView(const ClusterView& view, Instant now) {
   std::erase_if(samples_,
                 [&](const auto& entry) { return now - entry.second.time > kMaxFaultDuration; });
   for (const auto& [id, node] : view.nodes) {
-    if (!node.AcceptsTasks() || !node.stores_records) continue;
+    if (!node.AcceptsTasks()) continue;
+    if (!node.stores_records) {
+      samples_.insert_or_assign(id, Sample{node, now});
+      continue;
+    }
     Sample& sample = samples_.try_emplace(id, Sample{node}).first->second;
     if (IsImpaired(node, sample.node)) continue;
     sample.time = now;
@@ -39,7 +43,7 @@ void HealthyRates::RecordView(const ClusterView& view, Instant now) {
 ClusterView HealthyRates::RestoreView(ClusterView view) const {
   for (auto& [id, node] : view.nodes) {
     const auto sample = samples_.find(id);
-    if (sample != samples_.end() && IsImpaired(node, sample->second.node))
+    if (node.stores_records && sample != samples_.end() && IsImpaired(node, sample->second.node))
       node = sample->second.node;
   }
   for (auto& [id, node] : view.nodes) {
@@ -55,6 +59,18 @@ ClusterView HealthyRates::RestoreView(ClusterView view) const {
   }
   RemoveReservations(view);
   return view;
+}
+
+bool HealthyRates::RestoreWorkers(ClusterView& view) const {
+  bool has_absent_worker = false;
+  for (const auto& [id, sample] : samples_) {
+    if (sample.node.stores_records || view.AcceptsTasks(id)) continue;
+    NodeView& worker = view.nodes[id] = sample.node;
+    if (!view.IsReachable(worker.parent)) worker.parent = view.self;
+    has_absent_worker = true;
+  }
+  RemoveReservations(view);
+  return has_absent_worker;
 }
 
 }  // namespace seqsplit

@@ -16,6 +16,9 @@ class HealthyRates {
   // Returns `view` without reservations, slowdowns and outages. A member that has been absent since
   // this node's start went down at that time, and gets this node's rates.
   ClusterView RestoreView(ClusterView view) const;
+  // Adds the worker nodes that have recently left to a result of RestoreView. Returns false if
+  // there is none.
+  bool RestoreWorkers(ClusterView& view) const;
 
  private:
   struct Sample {

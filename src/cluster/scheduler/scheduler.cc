@@ -247,11 +247,17 @@ wire::PlanReply Scheduler::ReviewRefusal(const RequestKey& key, const Variants& 
   const NewRequest& shortest = variants.planner_requests.back();
   const ErrorCode code = refusal.error.code;
   if (code == ErrorCode::kDeadlineUnreachable || code == ErrorCode::kLimitExceeded) {
-    const bool is_impaired =
-        context_.planner.ProposePlan(healthy_rates_.RestoreView(std::move(view)), shortest)
-            .has_value();
-    return is_impaired ? EncodeBusyRefusal("a machine or its link is slow or down")
-                       : EncodeRefusal(refusal);
+    view = healthy_rates_.RestoreView(std::move(view));
+    if (context_.planner.ProposePlan(view, shortest))
+      return EncodeBusyRefusal("a machine or its link is slow or down");
+    wire::PlanReply reply = EncodeRefusal(refusal);
+    // A longer deadline replaces the compute of an absent worker, but not its memory.
+    if (code == ErrorCode::kLimitExceeded && healthy_rates_.RestoreWorkers(view)) {
+      const auto proposal = context_.planner.ProposePlan(view, shortest);
+      reply.mutable_refusal()->set_fits_absent_worker(proposal ||
+                                                      proposal.error().error.code != code);
+    }
+    return reply;
   }
   if (code != ErrorCode::kBusy || !request.storing_node().empty()) return EncodeRefusal(refusal);
   if (request.work_class() > wire::WORK_CLASS_DEADLINE || request.is_admitted()) {

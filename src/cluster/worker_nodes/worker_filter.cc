@@ -74,6 +74,7 @@ bool WorkerFilter::FilterMessageToWorker(const NodeId& source, Message& message)
       if (!context_->may_use_workers(assignment.header())) return false;
       Response* response = AddResponse(BuildSpanOrigin(assignment.header(), {}).BuildOwner());
       if (response == nullptr) return false;
+      response->cache_scope = assignment.header().cache_scope();
       response->jobs.insert_or_assign(
           {source, assignment.job_id()},
           Job{std::ranges::any_of(assignment.tasks(), &wire::PlacedTask::generates),
@@ -190,7 +191,11 @@ void WorkerFilter::ApplyErasures(std::span<const wire::ContextErasure> erasures)
     const wire::SpanOwner& owner = response.owner;
     const bool is_deleted = context_->is_deleted(owner.response_id(), owner.principal());
     if (is_deleted) response.jobs.clear();
-    response.is_erased |= is_deleted || index.FindLatestTime(owner).has_value();
+    wire::ResponseHeader header;
+    header.set_principal(owner.principal());
+    header.set_cache_scope(response.cache_scope);
+    response.is_erased |=
+        is_deleted || !context_->may_use_workers(header) || index.FindLatestTime(owner).has_value();
     has_deferred_erasure_ |= response.is_erased;
   }
 }

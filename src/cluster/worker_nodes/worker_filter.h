@@ -26,8 +26,8 @@ class WorkerFilter {
   bool FilterMessageToWorker(const NodeId& source, wire::SessionMessage& message);
   bool FilterMessageFromWorker(const NodeId& destination, wire::SessionMessage& message) const;
 
-  // Erases the responses that are deleted, or to which one of `erasures` applies. As on a storage
-  // node, only a deletion stops a running job.
+  // Erases the responses that are deleted or restricted, or to which one of `erasures` applies. As
+  // on a storage node, only a deletion stops a running job.
   void ApplyErasures(std::span<const wire::ContextErasure> erasures);
   // Returns and clears the responses whose jobs and spans the worker must erase.
   std::vector<std::string> TakeErasedResponseIds();
@@ -45,7 +45,8 @@ class WorkerFilter {
   struct Response {
     wire::SpanOwner owner;
     std::map<JobKey, Job> jobs;
-    bool is_erased = false;  // The erasure awaits the end of its jobs.
+    std::string cache_scope;  // Empty until the first assignment.
+    bool is_erased = false;   // The erasure awaits the end of its jobs.
 
     bool HasRunningJob() const;
   };

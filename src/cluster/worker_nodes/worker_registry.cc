@@ -12,24 +12,25 @@ namespace {
 
 constexpr std::string_view kTokenPrefix = "worker-";
 constexpr size_t kIdLength = 12;
-constexpr size_t kSecretLength = 2 * kEnrolmentTokenByteCount - kIdLength;
+constexpr size_t kKeysOffset = kTokenPrefix.size() + kIdLength + 1;
 
 }  // namespace
 
-std::string FormatEnrolmentToken(std::string_view random_bytes) {
-  return fmt::format("{}{}-{}", kTokenPrefix, EncodeHex(random_bytes.substr(0, kIdLength / 2)),
-                     EncodeHex(random_bytes.substr(kIdLength / 2)));
+std::string GenerateEnrolmentId() { return EncodeHex(GenerateRandomBytes(kIdLength / 2)); }
+
+std::string FormatEnrolmentToken(const EnrolmentToken& token) {
+  return fmt::format("{}{}-{}", kTokenPrefix, token.enrolment_id,
+                     EncodeHex(token.keys.private_key + token.keys.peer_public_key));
 }
 
-std::optional<std::string> ParseEnrolmentId(std::string_view token) {
-  if (!token.starts_with(kTokenPrefix) ||
-      token.size() != kTokenPrefix.size() + kIdLength + 1 + kSecretLength) {
-    return std::nullopt;
-  }
-  return std::string(token.substr(kTokenPrefix.size(), kIdLength));
+std::optional<EnrolmentToken> ParseEnrolmentToken(std::string_view text) {
+  if (!text.starts_with(kTokenPrefix) || text.size() < kKeysOffset) return std::nullopt;
+  const std::optional<std::string> keys = DecodeHex(text.substr(kKeysOffset));
+  if (!keys || keys->size() != 2 * kEnrolmentKeyByteCount) return std::nullopt;
+  return EnrolmentToken{
+      std::string(text.substr(kTokenPrefix.size(), kIdLength)),
+      {keys->substr(0, kEnrolmentKeyByteCount), keys->substr(kEnrolmentKeyByteCount)}};
 }
-
-std::string ComputeEnrolmentKey(std::string_view token) { return ComputeSha256(token); }
 
 std::map<std::string, wire::Enrolment> ParseEnrolments(const RegistryEntries& entries) {
   std::map<std::string, wire::Enrolment> enrolments;

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/enrolment_keys.h"
 #include "cluster/client_call.h"
 #include "cluster/worker_nodes.pb.h"
 
@@ -20,14 +21,16 @@ inline constexpr std::string_view kWorkerExclusionKeyPrefix = "worker_exclusion/
 // Followed by a principal or a cache scope. Unless the value is empty, no worker gets its requests.
 inline constexpr std::string_view kWorkerRestrictionKeyPrefix = "worker_restriction/";
 
-inline constexpr size_t kEnrolmentTokenByteCount = 30;
+struct EnrolmentToken {
+  std::string enrolment_id;
+  EnrolmentKeys keys;  // Those of a worker.
+};
 
-// Returns "worker-", an enrolment ID, "-" and a secret, from kEnrolmentTokenByteCount bytes.
-std::string FormatEnrolmentToken(std::string_view random_bytes);
-// Returns nothing unless `token` has the form of a result of FormatEnrolmentToken.
-std::optional<std::string> ParseEnrolmentId(std::string_view token);
-// Returns the secret that a worker and a storage node prove to each other.
-std::string ComputeEnrolmentKey(std::string_view token);
+std::string GenerateEnrolmentId();
+// Returns "worker-", the enrolment ID, "-" and both keys in hexadecimal.
+std::string FormatEnrolmentToken(const EnrolmentToken& token);
+// Returns nothing unless `text` has the form of a result of FormatEnrolmentToken.
+std::optional<EnrolmentToken> ParseEnrolmentToken(std::string_view text);
 
 // Decodes the entries under kEnrolmentKeyPrefix. The result is by enrolment ID.
 std::map<std::string, wire::Enrolment> ParseEnrolments(const RegistryEntries& entries);

@@ -47,11 +47,11 @@ Result<std::unique_ptr<PeerNetwork>> PeerNetwork::Start(boost::asio::io_context&
                                        .private_key = private_key,
                                        .trust = BuildPeerTrust(settings.secret, state),
                                        .is_address_detected = settings.is_peer_address_detected};
-  if (settings.IsWorker()) {
+  if (const std::optional<EnrolmentToken> token = ParseEnrolmentToken(settings.secret)) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string fingerprint, ComputeKeyFingerprint(private_key));
     transport_settings.node_id = BuildWorkerId(settings.node_id, fingerprint);
-    transport_settings.trust = {.secrets = {ComputeEnrolmentKey(settings.secret)}};
-    transport_settings.enrolment_id = settings.enrolment_id;
+    transport_settings.trust = {.enrolment_keys = {{token->enrolment_id, token->keys}}};
+    transport_settings.enrolment_id = token->enrolment_id;
   }
   SEQSPLIT_ASSIGN_OR_RETURN(
       network->transport_,

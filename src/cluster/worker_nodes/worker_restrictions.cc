@@ -1,0 +1,50 @@
+#include "cluster/worker_nodes/worker_restrictions.h"
+
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "cluster/library_keys.h"
+
+namespace seqsplit {
+namespace {
+
+// Records store these prefixes. Each ends at its first '/'.
+constexpr const char* kRestrictedPrefix = "restricted/";
+constexpr const char* kUnrestrictedPrefix = "unrestricted-";
+constexpr size_t kHashByteCount = 8;
+
+}  // namespace
+
+WorkerRestrictions::WorkerRestrictions(std::set<std::string> subjects)
+    : subjects_(std::move(subjects)) {
+  if (subjects_.empty()) return;
+  Sha256 hash;
+  for (const std::string& subject : subjects_) {
+    // A matter's restriction follows from a member's, and changes far more often.
+    if (!subject.starts_with(GetMatterScope(""))) hash.Update(ComputeSha256(subject));
+  }
+  unrestricted_prefix_ =
+      kUnrestrictedPrefix + EncodeHex(hash.Finish().substr(0, kHashByteCount)) + '/';
+}
+
+std::string WorkerRestrictions::QualifyCacheScope(const std::string& principal,
+                                                  const std::string& cache_scope) const {
+  if (cache_scope.empty()) return {};
+  return (AllowsWorkers(principal, cache_scope) ? unrestricted_prefix_ : kRestrictedPrefix) +
+         cache_scope;
+}
+
+bool WorkerRestrictions::AllowsWorkers(const std::string& principal,
+                                       const std::string& cache_scope) const {
+  return !subjects_.contains(principal) && !cache_scope.starts_with(kRestrictedPrefix) &&
+         !subjects_.contains(GetUnqualifiedCacheScope(cache_scope));
+}
+
+std::string GetUnqualifiedCacheScope(const std::string& cache_scope) {
+  return cache_scope.starts_with(kRestrictedPrefix) || cache_scope.starts_with(kUnrestrictedPrefix)
+             ? cache_scope.substr(cache_scope.find('/') + 1)
+             : cache_scope;
+}
+
+}  // namespace seqsplit

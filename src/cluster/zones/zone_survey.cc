@@ -20,6 +20,7 @@ constexpr double kNewZoneLossShare = 0.56;
 constexpr double kNoiseShare = 0.1;           // Of the sum.
 constexpr double kMaxFullDuplexShare = 0.72;  // Of a channel, for a station that seems full-duplex.
 constexpr int kSiteTrialCount = 3;
+constexpr int kNewZoneRoundCount = 5;
 constexpr int kMaxSampleCount = 4;
 constexpr double kAgreementRatio = 0.85;
 
@@ -30,6 +31,11 @@ constexpr Duration kRetryInterval = 10s;
 constexpr Duration kStartDelay = 5s;
 // Prefills disturb a survey, but a large cluster is never idle.
 constexpr Duration kIdleTimeout = 2min;
+
+double ComputeMaxSharedRate(double first_rate, double second_rate, double loss_share) {
+  const double sum = first_rate + second_rate;
+  return sum - std::max(kNoiseShare * sum, loss_share * std::min(first_rate, second_rate));
+}
 
 class NodeSurvey {
  public:
@@ -118,12 +124,29 @@ class NodeSurvey {
     const double first_rate = MeasureOwnRate(first);
     const double second_rate = MeasureOwnRate(second);
     double rate = std::max(first_rate, second_rate);
-    const double sum = first_rate + second_rate;
-    const double max_rate = sum - std::max(kNoiseShare * sum, loss_share * (sum - rate));
+    const double max_rate = ComputeMaxSharedRate(first_rate, second_rate, loss_share);
     const auto is_shared = [&] { return rate < max_rate; };
     for (int index = 0; index < trial_count && is_shared(); ++index)
       rate = std::max(rate, MeasureRate({first, second}));
     return is_shared() ? std::optional(rate) : std::nullopt;
+  }
+
+  // A slowdown that begins after the flows have run alone looks like a shared capacity, and other
+  // nodes join a zone on less evidence. So the joint and the lone measurements alternate.
+  std::optional<double> MeasureNewZoneRate(const ProbeFlow& first, const ProbeFlow& second) {
+    double rate = 0;
+    int confirmation_count = 0;
+    for (int round = 0; round < kNewZoneRoundCount; ++round) {
+      const std::optional<double> joint_rate =
+          MeasureSharedRate(first, second, kNewZoneLossShare, 1);
+      if (!joint_rate) return std::nullopt;
+      rate = std::max(rate, *joint_rate);
+      const double first_rate = MeasureRate({first});
+      const double second_rate = MeasureRate({second});
+      confirmation_count +=
+          *joint_rate < ComputeMaxSharedRate(first_rate, second_rate, kMembershipLossShare);
+    }
+    return 2 * confirmation_count > kNewZoneRoundCount ? std::optional(rate) : std::nullopt;
   }
 
   // Otherwise they share a node's own link.
@@ -141,12 +164,9 @@ class NodeSurvey {
   }
 
   Zone FindChannel(const std::vector<NodeId>& partners) {
-    const auto measure_half_duplex_rate = [&](const NodeId& partner) {
-      return MeasureSharedRate({node_, partner, false}, {node_, partner, true}, kNewZoneLossShare,
-                               1);
-    };
     const ProbeFlow inbound{node_, partners.front(), false};
-    const std::optional<double> rate = measure_half_duplex_rate(partners.front());
+    const std::optional<double> rate =
+        MeasureSharedRate(inbound, {node_, partners.front(), true}, kNewZoneLossShare, 1);
     const std::map<std::string, Zone> channels = ListZones(&NodeTopology::channel);
     const std::vector<ProbeFlow> flows = ListSurveyedFlows();
     for (const auto& [name, channel] : channels) {
@@ -166,10 +186,13 @@ class NodeSurvey {
     }
     // The first partner's link can be the half-duplex one.
     const bool has_second_partner = partners.size() > 1 && IsWired(partners[1]);
-    if (!rate || !measure_half_duplex_rate(partners[has_second_partner ? 1 : 0])) return {};
+    const NodeId& partner = partners[has_second_partner ? 1 : 0];
+    const std::optional<double> capacity =
+        rate ? MeasureNewZoneRate({node_, partner, false}, {node_, partner, true}) : std::nullopt;
+    if (!capacity) return {};
     int number = 1;
     while (channels.contains("channel" + std::to_string(number))) ++number;
-    return {"channel" + std::to_string(number), *rate};
+    return {"channel" + std::to_string(number), *capacity};
   }
 
   // A flow that competes with one into a site crosses that site's uplink too. Returns false if
@@ -224,8 +247,7 @@ class NodeSurvey {
       std::swap(trials[random() % trials.size()], trials.back());
       const auto [own_flow, other_flow] = std::move(trials.back());
       trials.pop_back();
-      const std::optional<double> rate =
-          MeasureSharedRate(own_flow, other_flow, kNewZoneLossShare, 3);
+      const std::optional<double> rate = MeasureNewZoneRate(own_flow, other_flow);
       if (rate) return AddSite(own_flow, other_flow, *rate);
     }
   }

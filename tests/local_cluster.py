@@ -179,6 +179,14 @@ class LocalCluster:
             wait_until(node.is_ready, 120)
         return process
 
+    def restart_with_memory_budget(self, budget_mb):
+        """Gives each node a budget, which can be below the minimum of `seqsplit up`."""
+        for node in self.nodes:
+            node.stop()
+            node.command[node.command.index("--memory-budget-mb") + 1] = budget_mb
+            self.start_node(node)
+        wait_until(lambda: all(node.is_ready() for node in self.nodes))
+
     def describe_new_node(self, node_id, *flags, secret_file=None):
         """Returns a node that joins through nodes[0]. Without --model, it copies the model."""
         http_address = f"127.0.0.1:{reserve_port()}"

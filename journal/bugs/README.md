@@ -390,3 +390,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A holder of an enrolment token could pose as a storage node](token-holder-posed-as-storage-node.md)
 - [A restriction did not cover earlier contexts](restriction-missed-earlier-contexts.md)
 - [A prompt got 413 while its worker was asleep](absent-worker-gave-413.md)
+- [Held uploads made a small cluster refuse every request](held-uploads-took-the-budget.md)
+- [Independent links were measured as a zone](false-zones.md)

@@ -320,13 +320,17 @@ class RunningNode final : public Node {
   void UpdateExternalMemory() {
     RequestMemory& requests = RequestMemory::GetProcessMemory();
     const int64_t index_bytes = search_->GetIndexBytes();  // It is reserved, as requests are.
+    // Whatever clients hold, tasks keep half of the budget. Small reservations ignore the limit,
+    // but reach that half only of a budget of a few hundred MB.
+    const int64_t budget_bytes = GetSelf().memory_budget_bytes;
     const ExternalMemory memory{
         .optional_bytes =
             draft_model_->GetMemoryBytes() + draft_allocator_->GetMemoryBytes() + embedding_bytes_,
-        .request_bytes = requests.CountBudgetBytes() + index_bytes};
+        .request_bytes = std::min(requests.CountBudgetBytes(), budget_bytes / 2) + index_bytes};
     if (std::exchange(external_memory_, memory) != memory) driver_->ApplyInput(memory);
     unneeded_bytes_ = driver_->GetCore().CountUnneededBytes();
-    requests.SetBudgetLimit(memory.request_bytes - index_bytes + unneeded_bytes_);
+    requests.SetBudgetLimit(
+        std::min(memory.request_bytes - index_bytes + unneeded_bytes_, budget_bytes / 2));
     draft_model_->UnloadIfAbove(CountDraftLimitBytes(), [this] {
       if (const auto selector = selection_->GetLoadedSelector()) selector->SetExpander(nullptr);
     });

@@ -104,6 +104,25 @@ def test_bodies_of_all_people_share_a_quota_with_room_for_a_newcomer(
         )
 
 
+def test_held_uploads_leave_memory_for_other_requests(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.restart_with_memory_budget(64)
+    node, (newcomer_key, *keys) = cluster.nodes[0], create_keys(cluster, 5)
+    # The log probabilities of this unread stream take 70 of the 128 MiB beside the budget.
+    parameters = {"n": 8, "stream": True, "logprobs": True, "top_logprobs": 20}
+    body = build_chat_body("Hello", 3900, **parameters)
+    with contextlib.ExitStack() as stack:
+        assert stack.enter_context(node.open_url(CHAT_PATH, body)).status == 200
+        for byte_count, request_count in ((1 << 20, 26), (128 << 10, 44)):
+            connections = [
+                send_header(stack, node, key, byte_count, "/v1/tokenize")
+                for key in keys * request_count
+            ]
+            assert 100 in [read_status(connection) for connection in connections]
+        for index in range(20):
+            node.request_json(CHAT_PATH, build_chat_body(f"Hello {index}"), api_key=newcomer_key)
+
+
 def test_flex_request_waits_for_the_memory_of_its_converted_file(start_cluster):
     cluster = start_cluster(node_count=2)
     node, (flex_key, *keys) = cluster.nodes[0], create_keys(cluster, 3)

@@ -33,11 +33,7 @@ LONG_PROMPT = "confidential " * 600
 @pytest.fixture
 def small_cluster(start_cluster):
     cluster = start_cluster(node_count=2)
-    for node in cluster.nodes:
-        node.stop()
-        node.command[node.command.index("--memory-budget-mb") + 1] = STORAGE_BUDGET_MB
-        cluster.start_node(node)
-    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+    cluster.restart_with_memory_budget(STORAGE_BUDGET_MB)
     return cluster
 
 

@@ -191,10 +191,15 @@ uint64_t RecordWriter::HashNode(const NodeId& node) const {
 }
 
 std::optional<NodeId> RecordWriter::SelectCandidate(bool allows_leaving) const {
+  // The half with the founder serves in an even partition, and could otherwise have no replica.
+  const std::vector<NodeId> voters = ListVoters(context_.storage_set.GetConfiguration().nodes());
+  const NodeId tie_breaker =
+      std::ssize(voters) == int64_t{2} * kReplicaCount ? voters.front() : NodeId();
   const auto compute_rank = [&](const NodeId& node, const NodeView& member) {
     return std::tuple(!context_.directory.IsLongTermReplica(node), retry_times_.contains(node),
                       !holders_.contains(node), member.is_draining, node != context_.view.self,
-                      HasSlowLink(member), std::ranges::count(compute_nodes_, node) > 0,
+                      HasSlowLink(member), node != tie_breaker,
+                      std::ranges::count(compute_nodes_, node) > 0,
                       member.round_trip_time >= kWirelessRoundTripTime, HashNode(node), node);
   };
   std::optional<decltype(compute_rank({}, {}))> best_rank;

@@ -5,10 +5,11 @@ import dataclasses
 import functools
 import itertools
 import json
+import multiprocessing
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from loadgen.documents import read_documents
@@ -16,6 +17,7 @@ from seqsplit_client import ClientError
 from testbed import Testbed, TestbedError
 from testbed.cluster import DEFAULT_BINARY_DIRECTORY, DEFAULT_MODEL
 
+from faults.churn import ChurnInjector, start_workers
 from faults.history import HistoryWriter, read_fault_log, read_history
 from faults.injection import Injector
 from faults.recorder import Recorder
@@ -31,6 +33,7 @@ KEY_COUNT = 8
 RUN_DEFAULTS = WorkloadOptions(session_count=6, follow_up_probability=0.3, reuse_probability=0.3)
 # One more than a trial needs, because a session pauses between two of its responses.
 TABLE_DEFAULTS = WorkloadOptions(session_count=26)
+CHURN_DEFAULTS = dataclasses.replace(RUN_DEFAULTS, duration_s=300, rate_per_hour=5000)
 
 
 def add_workload_arguments(parser: argparse.ArgumentParser, defaults: WorkloadOptions) -> None:
@@ -69,6 +72,27 @@ def run_run_command(arguments: argparse.Namespace) -> bool:
     return run_check_command(arguments)
 
 
+def start_testbed(
+    arguments: argparse.Namespace, profile_name: str, node_count: int | None = None
+) -> Testbed:
+    return Testbed.start(
+        arguments.name,
+        profile_name=profile_name,
+        model=arguments.model,
+        node_count=node_count,
+        thread_count=arguments.threads,
+        data_directory=arguments.data_dir,
+        serve_arguments=arguments.serve_argument,
+        binary_directory=arguments.binary_directory,
+    )
+
+
+def create_recorder(testbed: Testbed, writer: HistoryWriter) -> Recorder:
+    cluster = testbed.describe_cluster()
+    urls = [node["url"] for node in cluster["nodes"]]
+    return Recorder(writer, urls, cluster["api_key"], KEY_COUNT)
+
+
 def run_table_command(arguments: argparse.Namespace) -> bool:
     row_names = arguments.rows.split(",")
     if unknown_names := set(row_names) - ROWS.keys():
@@ -78,25 +102,40 @@ def run_table_command(arguments: argparse.Namespace) -> bool:
     writer = HistoryWriter(arguments.history)
     gap_limits = {name: getattr(arguments, name) for name in DEFAULT_GAP_LIMITS}
     writer.append_event("gap_limits", **gap_limits)
-    testbed = Testbed.start(
-        arguments.name,
-        model=arguments.model,
-        thread_count=arguments.threads,
-        data_directory=arguments.data_dir,
-        serve_arguments=arguments.serve_argument,
-        binary_directory=arguments.binary_directory,
-    )
+    testbed = start_testbed(arguments, "office-local")
     with testbed, testbed.enter_host():
         pin_to_support_cpus(testbed)
-        cluster = testbed.describe_cluster()
-        urls = [node["url"] for node in cluster["nodes"]]
-        recorder = Recorder(writer, urls, cluster["api_key"], KEY_COUNT)
+        recorder = create_recorder(testbed, writer)
         with run_workload(recorder, documents, arguments.tokens, options) as workload:
             injector = Injector(
                 testbed, workload, arguments.slow_link_duration_s, arguments.settling_time_s
             )
             node_ids = arguments.nodes.split(",") if arguments.nodes else injector.node_ids
             run_table(injector, row_names, node_ids)
+    return run_check_command(arguments)
+
+
+def run_churn_command(arguments: argparse.Namespace) -> bool:
+    documents = read_documents(arguments.documents)
+    options = get_workload_options(arguments)
+    writer = HistoryWriter(arguments.history)
+    arguments.fault_log = arguments.history.with_suffix(".faults.jsonl")
+    testbed = start_testbed(arguments, "unshaped", arguments.storage_node_count)
+    with testbed, testbed.enter_host():
+        recorder = create_recorder(testbed, writer)
+        worker_ids = start_workers(testbed, arguments.worker_count)
+        with run_workload(
+            recorder, documents, arguments.tokens, options, has_auditor=True
+        ) as workload:
+            workload.start_sessions()
+            workload.restart_arrivals(options.seed)
+            injector = ChurnInjector(testbed, arguments.fault_log, options.duration_s, options.seed)
+            # In this process, the clients' threads would delay each fault by seconds.
+            with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+                fault_count = executor.submit(
+                    injector.inject_faults, list(recorder.node_urls), worker_ids
+                ).result()
+    print(f"Faults of workers: {fault_count}")
     return run_check_command(arguments)
 
 
@@ -133,10 +172,13 @@ def parse_arguments() -> argparse.Namespace:
     commands = {
         "run": (run_run_command, "run the workload on any cluster, under faults from outside"),
         "table": (run_table_command, "run the table of faults on the office-local testbed"),
+        "churn": (run_churn_command, "run the workload on a testbed whose workers come and go"),
         "check": (run_check_command, "check a history again"),
         "verify": (run_verify_command, "compare a history's records with the reference run"),
     }
-    run, table, check, verify = [subparsers.add_parser(n, help=c[1]) for n, c in commands.items()]
+    run, table, churn, check, verify = [
+        subparsers.add_parser(n, help=c[1]) for n, c in commands.items()
+    ]
     for name, (function, _) in commands.items():
         subparsers.choices[name].set_defaults(function=function)
         subparsers.choices[name].add_argument("history", type=Path, help="the history file")
@@ -162,18 +204,23 @@ def parse_arguments() -> argparse.Namespace:
     for name, limit_s in DEFAULT_GAP_LIMITS.items():
         flag = "--" + name.replace("_", "-")
         table.add_argument(flag, type=float, default=limit_s, help="target; default: %(default)s")
-    table.add_argument("--name", default="faults", help="the testbed's name")
-    table.add_argument("--model", default=DEFAULT_MODEL)
-    table.add_argument("--threads", type=int, help="threads of each node")
-    table.add_argument("--data-dir", type=Path, help="keeps the nodes' logs and data")
-    table.add_argument("--serve-argument", action="append", default=[])
+    add_workload_arguments(churn, CHURN_DEFAULTS)
+    churn.add_argument("--storage-node-count", type=int, choices=range(3, 10), default=5)
+    churn.add_argument("--worker-count", type=int, default=64)
+    for subparser in (table, churn):
+        subparser.add_argument("--name", default="faults", help="the testbed's name")
+        subparser.add_argument("--model", default=DEFAULT_MODEL)
+        subparser.add_argument("--threads", type=int, help="threads of each node")
+        subparser.add_argument("--data-dir", type=Path, help="keeps the nodes' logs and data")
+        subparser.add_argument("--serve-argument", action="append", default=[])
+    churn.set_defaults(model="random:tiny", threads=1)
     verify.add_argument("--model", help="default: the cluster's")
     verify.add_argument("--decode", action="store_true", help="use `seqsplit reference`")
     verify.add_argument("--jobs", type=int, default=1, help="reference runs at a time")
     verify.add_argument("--threads", type=int, default=4, help="threads of each reference run")
     verify.add_argument("--shard-index", type=int, default=0)
     verify.add_argument("--shard-count", type=int, default=1)
-    for subparser in (table, verify):
+    for subparser in (table, churn, verify):
         subparser.add_argument("--binary-directory", type=Path, default=DEFAULT_BINARY_DIRECTORY)
     return parser.parse_args()
 

@@ -94,6 +94,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Bulk work](bulk-work.md)
 - [Measuring a node's spare CPU](spare-cpu.md)
 - [Nodes whose prefills are erratic](erratic-nodes.md)
+- [Re-splitting a long prefill](re-splitting-long-prefills.md)
 - [Gathering short sessions on few machines](gathering-short-sessions.md)
 - [Moving attention heads to another node](head-scheduling.md)
 - [Streams yield before a request is refused](urgent-prefills.md)

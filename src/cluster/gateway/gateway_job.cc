@@ -22,6 +22,8 @@ GatewayJob::GatewayJob(SessionContext& context, wire::JobAssignment assignment,
   *assignment_.mutable_holders() = progress_.GetPlacement().holders();
   for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
     if (grants_.emplace(task.node(), false).second) SendAssignment(task.node());
+    if (const auto node = context.view.nodes.find(task.node()); node != context.view.nodes.end())
+      planned_compute_rates_[task.node()] = node->second.operations_per_second;
   }
 }
 
@@ -186,11 +188,18 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
   const Duration finish_time(task.predicted_finish_us());
   const Instant next_layer_time =
       start_time_ + finish_time - ScaleDuration(Duration(task.predicted_compute_us()), later_share);
-  if (now - next_layer_time <
-      std::max(context_.timing.GetMinLateness(), finish_time / kSignificanceDivisor))
-    return std::nullopt;
+  const Duration min_lateness = context_.timing.GetMinLateness();
+  const bool is_late =
+      now - next_layer_time >= std::max(min_lateness, finish_time / kSignificanceDivisor);
+  // A slow CPU shows long before a long prefill is significantly late, and by then a new plan would
+  // discard too much work.
+  const std::optional<NodeId> slow_node = assignment_.known_tokens().empty()
+                                              ? progress_.FindSlowestCpu(2 * min_lateness)
+                                              : std::nullopt;
+  if (!is_late && !slow_node) return std::nullopt;
 
-  const Bottleneck bottleneck = progress_.FindBottleneck(context_.view);
+  const Bottleneck bottleneck = is_late ? progress_.FindBottleneck(context_.view)
+                                        : Bottleneck{.node = slow_node.value_or("")};
   // A CPU that runs other work first is not slow. A recovery's transfers wait for that work too.
   const bool omits_queue = !bottleneck.is_link || !assignment_.known_tokens().empty();
   const WallTime wall_time = ProjectWallTime(omits_queue ? last_queued_time_ : start_time_);
@@ -223,6 +232,16 @@ GatewayJob::WallTime GatewayJob::ProjectWallTime(Instant first_time) const {
           .lower_bound =
               std::max({time_by_current_layer, ScaleDuration(interval - report_interval, 1 / share),
                         ScaleDuration(interval, 1 / (share + layer_share))})};
+}
+
+std::map<NodeId, double> GatewayJob::ListMispredictedComputeRates() const {
+  std::map<NodeId, double> rates;
+  for (const auto& [node, planned_rate] : planned_compute_rates_) {
+    const double speed = progress_.MeasureRelativeSpeed(node).value_or(1);
+    if (speed > kMaxComputeTimeError || speed < 1 / kMaxComputeTimeError)
+      rates[node] = speed * planned_rate;
+  }
+  return rates;
 }
 
 Duration GatewayJob::ProjectRemainingTime() const {

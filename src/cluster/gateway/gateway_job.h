@@ -65,6 +65,8 @@ class GatewayJob {
   std::optional<JobLateness> FindLateness() const;
   // Returns the time from now to the first token, from the progress so far.
   Duration ProjectRemainingTime() const;
+  // Returns the operations per second of each node that is far slower or faster than planned.
+  std::map<NodeId, double> ListMispredictedComputeRates() const;
 
   uint64_t GetId() const { return assignment_.job_id(); }
   const wire::JobAssignment& GetAssignment() const { return assignment_; }
@@ -99,6 +101,7 @@ class GatewayJob {
   JobProgress progress_;
   std::map<NodeId, bool> grants_;  // For each node that is not released, whether it has granted.
   std::map<NodeId, Lane> assignment_lanes_;
+  std::map<NodeId, double> planned_compute_rates_;
   Lease lease_;
   NodeId move_target_;
   std::optional<JobFailure> failure_;

@@ -8,6 +8,12 @@
 #include "plan/record.h"
 
 namespace seqsplit {
+namespace {
+
+// One interval alone would show page faults and brief stalls.
+constexpr size_t kSpeedSampleCount = 3;
+
+}  // namespace
 
 JobProgress::JobProgress(wire::Placement placement, const Planner& planner, Plan plan)
     : placement_(std::move(placement)), layer_count_(planner.GetSettings().model.layer_count) {
@@ -23,6 +29,19 @@ JobProgress::JobProgress(wire::Placement placement, const Planner& planner, Plan
   for (const wire::PlacedTask& task : placement_.tasks()) {
     operation_shares_.emplace(task.range().begin(),
                               planner.ComputeOperationShares(plan, DecodeRange(task.range())));
+    recent_progress_[task.range().begin()].resize(1);
+  }
+}
+
+void JobProgress::SetReport(const NodeId& node, const wire::JobReport& report) {
+  reports_[node] = report;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    if (task.node() != node) continue;
+    std::deque<wire::TaskProgress>& samples = recent_progress_.at(task.range().begin());
+    const int layer_count = GetTaskProgress(task).completed_layer_count();
+    if (layer_count <= samples.back().completed_layer_count()) continue;
+    samples.push_back(GetTaskProgress(task));
+    if (samples.size() > kSpeedSampleCount) samples.pop_front();
   }
 }
 
@@ -195,8 +214,44 @@ Duration JobProgress::ProjectTaskTime(const wire::PlacedTask& task) const {
 bool JobProgress::HasSlowCpu(const NodeId& node) const {
   return std::ranges::any_of(placement_.tasks(), [&](const wire::PlacedTask& task) {
     return task.node() == node &&
-           ProjectTaskTime(task) > Duration(task.predicted_compute_us()) * 3 / 2;
+           ProjectTaskTime(task) > Duration(task.predicted_compute_us()) * kMaxComputeTimeError;
   });
+}
+
+std::optional<double> JobProgress::MeasureRelativeSpeed(const NodeId& node) const {
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    if (task.node() != node) continue;
+    const std::deque<wire::TaskProgress>& samples = recent_progress_.at(task.range().begin());
+    if (samples.size() < kSpeedSampleCount) continue;
+    const OperationShares& shares = GetOperationShares(task);
+    double speed = 0;
+    for (size_t index = 1; index < samples.size(); ++index) {
+      const wire::TaskProgress& first = samples[index - 1];
+      const wire::TaskProgress& last = samples[index];
+      const double share = shares.GetCompletedShare(last.completed_layer_count()) -
+                           shares.GetCompletedShare(first.completed_layer_count());
+      const Duration time(std::max<int64_t>(last.compute_us() - first.compute_us(), 1));
+      speed = std::max(speed, share * Duration(task.predicted_compute_us()) / time);
+    }
+    return speed;
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeId> JobProgress::FindSlowestCpu(Duration min_lost_time) const {
+  std::optional<NodeId> slowest_node;
+  double lowest_speed = 1 / kMaxComputeTimeError;
+  for (const wire::PlacedTask& task : placement_.tasks()) {
+    const double speed = MeasureRelativeSpeed(task.node()).value_or(1);
+    const Duration lost_time =
+        Duration(GetTaskProgress(task).compute_us()) -
+        ScaleDuration(Duration(task.predicted_compute_us()), 1 - GetRemainingShare(task));
+    if (speed >= lowest_speed || CountRemainingLayers(task) == 0 || lost_time < min_lost_time)
+      continue;
+    slowest_node = task.node();
+    lowest_speed = speed;
+  }
+  return slowest_node;
 }
 
 double JobProgress::MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -9,6 +11,9 @@
 #include "cluster/view.h"
 
 namespace seqsplit {
+
+// A compute time that differs from its prediction by more than this factor is no measurement noise.
+inline constexpr double kMaxComputeTimeError = 1.5;
 
 // What holds back the generating task of a placement.
 struct Bottleneck {
@@ -21,7 +26,7 @@ class JobProgress {
  public:
   JobProgress(wire::Placement placement, const Planner& planner, Plan plan);
 
-  void SetReport(const NodeId& node, const wire::JobReport& report) { reports_[node] = report; }
+  void SetReport(const NodeId& node, const wire::JobReport& report);
 
   const std::map<NodeId, wire::JobReport>& GetReports() const { return reports_; }
   const wire::Placement& GetPlacement() const { return placement_; }
@@ -63,6 +68,14 @@ class JobProgress {
   // True if a task on `node` computes far slower than predicted. Time in a queue does not count.
   bool HasSlowCpu(const NodeId& node) const;
 
+  // Returns the predicted over the measured compute time on `node`, for the faster of its last two
+  // reported advances. Returns nothing before those.
+  std::optional<double> MeasureRelativeSpeed(const NodeId& node) const;
+
+  // Returns the node with the lowest relative speed, of those whose unfinished task is far slower
+  // than predicted and has lost `min_lost_time`.
+  std::optional<NodeId> FindSlowestCpu(Duration min_lost_time) const;
+
   // Returns how many times its prediction the compute of the other nodes takes, and at least 1.
   double MeasureSlowdown(const std::set<NodeId>& ignored_nodes) const;
 
@@ -89,6 +102,8 @@ class JobProgress {
   std::vector<bool> has_window_;                     // Of each layer.
   std::map<int, OperationShares> operation_shares_;  // By each task's first position.
   std::map<NodeId, wire::JobReport> reports_;
+  // By each task's first position: its progress during its latest few layers, the oldest first.
+  std::map<int, std::deque<wire::TaskProgress>> recent_progress_;
 };
 
 }  // namespace seqsplit

@@ -57,6 +57,7 @@ class JobSupervisor {
   struct Replacement {
     ReplacementReason reason;
     std::set<NodeId> avoided_nodes;  // They get no task and are no source.
+    NodeId kept_late_node;           // One of `avoided_nodes` that a new plan may use.
     NodeId move_target;
     std::vector<NodeId> ready_standbys;  // The owner's first choice comes first.
     bool is_rebuild = false;             // Set with the candidate.

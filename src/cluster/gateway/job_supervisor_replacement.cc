@@ -28,6 +28,9 @@ void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
     next_hedge_time_ = now + context_.timing.GetMinLateness();
     replacement_.emplace(Replacement{cause.reason, excluded_nodes_})
         .avoided_nodes.insert(cause.late_node);
+    if (cause.reason == ReplacementReason::kLateness && hedge_count_ == 0 &&
+        CanKeepLateNode(*job_, cause.late_node))
+      replacement_->kept_late_node = cause.late_node;
   } else if (header_ && !job_->IsInPrefill() && target != job_->GetOwner() &&
              context_.view.AcceptsTasks(target) && context_.view.IsReachable(job_->GetOwner()) &&
              !mismatched_nodes_.contains(target)) {
@@ -87,7 +90,9 @@ void JobSupervisor::RequestPlacement() {
       negotiation_->DescribeReplacedJob(*job_, replacement.avoided_nodes);
     }
     replacement.step.emplace<AwaitsPlan>();
-    return negotiation_->RequestPlan(replacement.avoided_nodes);
+    std::set<NodeId> excluded_nodes = replacement.avoided_nodes;
+    excluded_nodes.erase(replacement.kept_late_node);
+    return negotiation_->RequestPlan(excluded_nodes);
   }
   const ClusterView& view = context_.view;
   if (!job_ && !mismatched_nodes_.empty() && !CanRetryAfterMismatch(view, mismatched_nodes_)) {

@@ -60,6 +60,12 @@ void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
                                           const std::set<NodeId>& failed_nodes) {
   request_.clear_replaced_tasks();
   request_.clear_kept_spans();
+  request_.clear_kept_tasks();
+  // A node reports its rate after each task, which is too late only for a long one.
+  if (request_.work_class() > wire::WORK_CLASS_DEADLINE) {
+    const std::map<NodeId, double> rates = job.ListMispredictedComputeRates();
+    *request_.mutable_measured_compute_rates() = {rates.begin(), rates.end()};
+  }
   *request_.mutable_replaced_plan() = job.GetAssignment().header().plan();
   const JobProgress& progress = job.GetProgress();
   const Plan plan = DecodePlan(request_.replaced_plan());
@@ -84,9 +90,11 @@ void PlanNegotiation::DescribeReplacedJob(const GatewayJob& job,
     }
   }
   for (const wire::PlacedTask& task : progress.GetPlacement().tasks()) {
-    if (kept_nodes.contains(task.node()) || !progress.GetReports().contains(task.node())) continue;
-    wire::PlacedTask& replaced = *request_.add_replaced_tasks();
+    if (!progress.GetReports().contains(task.node())) continue;
+    wire::PlacedTask& replaced = kept_nodes.contains(task.node()) ? *request_.add_kept_tasks()
+                                                                  : *request_.add_replaced_tasks();
     replaced.set_node(task.node());
+    replaced.set_generates(task.generates() && request_.max_answer_token_count() > 1);
     replaced.set_predicted_busy_us(
         ScaleDuration(Duration(task.predicted_busy_us()), progress.GetRemainingShare(task))
             .count());

@@ -12,6 +12,8 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxMismatchCount = 3;
+// A slower node adds too little for the risk that it slows down further.
+constexpr double kMinKeptRelativeSpeed = 1.0 / 3;
 
 // If several nodes are silent at once, the cause is more likely this node's own link or CPU.
 std::optional<NodeId> FindSuspectedNode(const ClusterView& view, const GatewayJob& job) {
@@ -101,6 +103,12 @@ bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
   predicted_time = ConvertToDuration(ConvertToSeconds(predicted_time) *
                                      job.GetProgress().MeasureSlowdown(avoided_nodes));
   return IsSignificantlyShorter(predicted_time, remaining_time);
+}
+
+bool CanKeepLateNode(const GatewayJob& job, const NodeId& late_node) {
+  const double speed = job.GetProgress().MeasureRelativeSpeed(late_node).value_or(0);
+  return job.GetAssignment().work_class() > wire::WORK_CLASS_DEADLINE &&
+         speed > kMinKeptRelativeSpeed && speed < 1 / kMaxComputeTimeError;
 }
 
 // A node that has stalled briefly can catch up, but a candidate that is too slow cannot.

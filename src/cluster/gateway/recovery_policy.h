@@ -23,7 +23,7 @@ enum class ReplacementReason : uint8_t {
 // A replacement for a job that still runs.
 struct ReplacementCause {
   ReplacementReason reason;
-  NodeId late_node;    // Set for a job in prefill. The candidate does not use it.
+  NodeId late_node;    // Set for a job in prefill. See CanKeepLateNode.
   NodeId move_target;  // Set for a job that decodes.
 };
 
@@ -34,6 +34,9 @@ std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, co
 // True if a candidate without `avoided_nodes` should replace `job`, which is in prefill.
 bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
                        const std::set<NodeId>& avoided_nodes, Duration predicted_time);
+
+// True if the plan that replaces `job` should give `late_node` a smaller task instead of none.
+bool CanKeepLateNode(const GatewayJob& job, const NodeId& late_node);
 
 // True if a candidate can give the first token within `time_to_refusal`, and `job` may not.
 bool DoesHedgeSaveDeadline(const ClusterView& view, const GatewayJob& job, Duration predicted_time,

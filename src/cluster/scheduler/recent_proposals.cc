@@ -1,6 +1,7 @@
 #include "cluster/scheduler/recent_proposals.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace seqsplit {
@@ -100,10 +101,24 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
     }
   }
   for (const wire::PlacedTask& task : request.replaced_tasks()) {
-    if (!view.nodes.contains(task.node()) || request.work_class() > wire::WORK_CLASS_DEADLINE)
-      continue;
-    Duration& backlog = view.nodes.at(task.node()).prefill_backlog;
-    backlog = std::max(Duration(), backlog - Duration(task.predicted_busy_us()));
+    if (!view.nodes.contains(task.node())) continue;
+    NodeView& node = view.nodes.at(task.node());
+    if (request.work_class() <= wire::WORK_CLASS_DEADLINE)
+      node.prefill_backlog -= std::min(node.prefill_backlog, Duration(task.predicted_busy_us()));
+    if (task.generates() && node.generating_session_count > 0) {
+      node.generating_context_token_count -=
+          node.generating_context_token_count / node.generating_session_count;
+      --node.generating_session_count;
+    }
+  }
+  // Nodes report only the backlog of the earlier work classes.
+  for (const wire::PlacedTask& task : request.kept_tasks()) {
+    if (view.nodes.contains(task.node()) && request.work_class() > wire::WORK_CLASS_DEADLINE)
+      view.nodes.at(task.node()).prefill_backlog += Duration(task.predicted_busy_us());
+  }
+  for (const auto& [node, rate] : request.measured_compute_rates()) {
+    if (view.nodes.contains(node) && std::isfinite(rate) && rate >= 1)
+      view.nodes.at(node).operations_per_second = rate;
   }
   return view;
 }

@@ -50,6 +50,13 @@ bool RestrictToIdleNodes(const SessionContext& context, const RecentProposals& p
   return idle_count > busy_count;
 }
 
+Duration GetKeptTaskTime(const wire::PlanRequest& request) {
+  Duration time{0};
+  for (const wire::PlacedTask& task : request.kept_tasks())
+    time = std::max(time, Duration(task.predicted_busy_us()));
+  return time;
+}
+
 wire::PlanReply EncodeRefusal(const Refusal& refusal) {
   wire::PlanReply reply;
   wire::PlanReply::Refusal& encoded = *reply.mutable_refusal();
@@ -107,7 +114,8 @@ wire::PlanReply Scheduler::AnswerRequest(const RequestKey& key, wire::PlanReques
   }
   fair_share_.NoteRequest(request.principal());
   const bool is_new = requests_.NotePlanRequest(key);
-  if (request.is_admitted()) return ProposePlan(key, request);
+  if (request.is_admitted())
+    return ProposePlan(key, DiscardKeptTasksIfFaster(key, std::move(request)));
   if (!request.storing_node().empty()) {
     const bool can_start =
         !requests_.HasInterruptedStream() && RestrictToIdleNodes(context_, proposals_, request);
@@ -192,6 +200,24 @@ Scheduler::Variants Scheduler::ListVariants(const ClusterView& view,
   return variants;
 }
 
+// A kept task saves its completed layers, but occupies a node that could share the remaining work.
+wire::PlanRequest Scheduler::DiscardKeptTasksIfFaster(const RequestKey& key,
+                                                      wire::PlanRequest request) const {
+  if (request.kept_tasks().empty()) return request;
+  wire::PlanRequest restart = request;
+  restart.mutable_replaced_tasks()->MergeFrom(request.kept_tasks());
+  restart.clear_kept_tasks();
+  restart.clear_kept_spans();
+  const auto predict_time = [&](const wire::PlanRequest& option) {
+    const ClusterView view = proposals_.PredictView(key, option);
+    const auto proposal =
+        context_.planner.ProposePlan(view, ListVariants(view, option).planner_requests.front());
+    return proposal ? std::max(proposal->predicted_first_token_time, GetKeptTaskTime(option))
+                    : kUnlimitedDeadline;
+  };
+  return predict_time(restart) < predict_time(request) ? restart : request;
+}
+
 wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRequest& request) {
   ClusterView view = proposals_.PredictView(key, request);
   if (request.work_class() == wire::WORK_CLASS_FLEX) ReserveInteractiveMemory(view);
@@ -210,7 +236,13 @@ wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRe
   if (ShouldAwaitRunningPrefill(key, request, choice ? &choice->proposal : nullptr))
     return EncodeDeferral();
   if (!choice) return ReviewRefusal(key, variants, view, choice.error());
-  const Proposal& proposal = choice->proposal;
+  Proposal proposal = choice->proposal;
+  // The planner takes the kept spans as complete.
+  if (proposal.placement.tasks.front().range.begin > 0) {
+    for (Duration* time : {&proposal.predicted_first_token_time,
+                           &proposal.placement.tasks.back().predicted_finish_time})
+      *time = std::max(*time, GetKeptTaskTime(request));
+  }
   if (!ClaimFairShare(request, proposal)) {
     return EncodeBusyRefusal("this key has requests in progress",
                              proposal.placement.tasks.back().predicted_compute_time);

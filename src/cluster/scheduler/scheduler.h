@@ -37,6 +37,8 @@ class Scheduler {
   void HandleLease(const NodeId& gateway, const wire::RequestLease& lease);
   // The replies of these lack their request_id.
   wire::PlanReply AnswerRequest(const RequestKey& key, wire::PlanRequest request);
+  wire::PlanRequest DiscardKeptTasksIfFaster(const RequestKey& key,
+                                             wire::PlanRequest request) const;
   wire::PlanReply ProposePlan(const RequestKey& key, const wire::PlanRequest& request);
   wire::PlanReply ReviewRefusal(const RequestKey& key, const Variants& variants, ClusterView view,
                                 const Refusal& refusal);

@@ -58,7 +58,9 @@ Duration WorkerJob::ProjectBacklog() const {
 }
 
 void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
-  if (work_class_ <= last_class) load.prefill_backlog += ProjectBacklog();
+  // Such a prefill is about to be stopped, and its client's retry is planned before that.
+  const bool is_abandoned = !HasGenerated() && !context_.view.IsResponsive(gateway_);
+  if (work_class_ <= last_class && !is_abandoned) load.prefill_backlog += ProjectBacklog();
   if (work_class_ == wire::WORK_CLASS_FLEX) return;  // Its decode is paused for other prefills.
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;

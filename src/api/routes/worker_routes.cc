@@ -2,6 +2,8 @@
 
 #include "api/people/people.h"
 #include "api/routes/admin_change.h"
+#include "base/bytes.h"
+#include "base/crypto.h"
 #include "base/wall_clock.h"
 #include "cluster/worker_nodes/worker_registry.h"
 
@@ -77,7 +79,7 @@ ApiResult<AdminChange> ParseEnrolmentCreation(const RequestContext& context) {
     fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
   enrolment.set_expiry_unix_ms(ParseExpiry(fields));
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  const std::string id = GenerateEnrolmentId();
+  const std::string id = EncodeHex(GenerateRandomBytes(kEnrolmentIdLength / 2));
   const EnrolmentKeyPair keys = GenerateEnrolmentKeys();
   enrolment.set_storage_private_key(keys.storage_node.private_key);
   enrolment.set_worker_public_key(keys.storage_node.peer_public_key);

@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
-#include "base/crypto.h"
 #include "cluster/current_key.h"
 #include "cluster/library_keys.h"
 
@@ -11,12 +10,9 @@ namespace seqsplit {
 namespace {
 
 constexpr std::string_view kTokenPrefix = "worker-";
-constexpr size_t kIdLength = 12;
-constexpr size_t kKeysOffset = kTokenPrefix.size() + kIdLength + 1;
+constexpr size_t kKeysOffset = kTokenPrefix.size() + kEnrolmentIdLength + 1;
 
 }  // namespace
-
-std::string GenerateEnrolmentId() { return EncodeHex(GenerateRandomBytes(kIdLength / 2)); }
 
 std::string FormatEnrolmentToken(const EnrolmentToken& token) {
   return fmt::format("{}{}-{}", kTokenPrefix, token.enrolment_id,
@@ -28,7 +24,7 @@ std::optional<EnrolmentToken> ParseEnrolmentToken(std::string_view text) {
   const std::optional<std::string> keys = DecodeHex(text.substr(kKeysOffset));
   if (!keys || keys->size() != 2 * kEnrolmentKeyByteCount) return std::nullopt;
   return EnrolmentToken{
-      std::string(text.substr(kTokenPrefix.size(), kIdLength)),
+      std::string(text.substr(kTokenPrefix.size(), kEnrolmentIdLength)),
       {keys->substr(0, kEnrolmentKeyByteCount), keys->substr(kEnrolmentKeyByteCount)}};
 }
 

@@ -21,12 +21,13 @@ inline constexpr std::string_view kWorkerExclusionKeyPrefix = "worker_exclusion/
 // Followed by a principal or a cache scope. Unless the value is empty, no worker gets its requests.
 inline constexpr std::string_view kWorkerRestrictionKeyPrefix = "worker_restriction/";
 
+inline constexpr size_t kEnrolmentIdLength = 12;  // Hexadecimal digits.
+
 struct EnrolmentToken {
   std::string enrolment_id;
   EnrolmentKeys keys;  // Those of a worker.
 };
 
-std::string GenerateEnrolmentId();
 // Returns "worker-", the enrolment ID, "-" and both keys in hexadecimal.
 std::string FormatEnrolmentToken(const EnrolmentToken& token);
 // Returns nothing unless `text` has the form of a result of FormatEnrolmentToken.

@@ -97,6 +97,9 @@ class WorkerJob {
   bool IsDecoding() const;
   wire::WorkClass GetWorkClass() const { return work_class_; }
   int64_t GetPriority() const { return priority_; }
+  // True for a prefill whose gateway is unresponsive. It is about to be stopped, but its client's
+  // retry is planned before that.
+  bool IsAbandoned() const;
   // True if it has produced tokens for a gateway that is now unresponsive or draining.
   bool IsOrphaned() const;
   // True if it is decoding, and its session was not moved here just now.

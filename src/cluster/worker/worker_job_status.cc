@@ -58,9 +58,7 @@ Duration WorkerJob::ProjectBacklog() const {
 }
 
 void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
-  // Such a prefill is about to be stopped, and its client's retry is planned before that.
-  const bool is_abandoned = !HasGenerated() && !context_.view.IsResponsive(gateway_);
-  if (work_class_ <= last_class && !is_abandoned) load.prefill_backlog += ProjectBacklog();
+  if (work_class_ <= last_class && !IsAbandoned()) load.prefill_backlog += ProjectBacklog();
   if (work_class_ == wire::WORK_CLASS_FLEX) return;  // Its decode is paused for other prefills.
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;
@@ -114,6 +112,10 @@ bool WorkerJob::HasGenerated() const {
   return !error_ && !tokens_.empty() && std::ranges::any_of(tasks_, [&](const auto& entry) {
     return entry.second.placed.generates() && HasPassedAllLayers(entry.second);
   });
+}
+
+bool WorkerJob::IsAbandoned() const {
+  return !HasGenerated() && !context_.view.IsResponsive(gateway_);
 }
 
 bool WorkerJob::IsOrphaned() const {

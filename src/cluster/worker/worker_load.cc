@@ -75,9 +75,14 @@ WorkerLoad Worker::GetLoad(wire::WorkClass last_class) const {
       cache_.GetCachedContextBytes() + ledger.CountBytes(MemoryRole::kDuplicate) - used_bytes;
   if (excess_rebuild_delay_ > context_.default_deadline)
     last_class = std::max(last_class, wire::WORK_CLASS_LONG_REBUILD);
-  for (const auto& [key, job] : jobs_) job.AddLoad(load, last_class);
+  std::set<int64_t> abandoned_priorities;
+  for (const auto& [key, job] : jobs_) {
+    job.AddLoad(load, last_class);
+    if (job.IsAbandoned()) abandoned_priorities.insert(job.GetPriority());
+  }
   // A new task needs the link as well as the CPU.
   const auto is_counted = [&](int64_t priority) {
+    if (abandoned_priorities.contains(priority)) return false;
     const wire::WorkClass work_class = DecodeWorkClass(priority);
     return work_class <= last_class ||
            (work_class != wire::WORK_CLASS_LONG_REBUILD && work_class != wire::WORK_CLASS_FLEX);

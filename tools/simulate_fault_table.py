@@ -42,7 +42,7 @@ ROWS = (
     Row("crash-with-one-off", 4, "crash {0}", "crash {1}; wait 85"),
     Row("slow-link", 1, "link {0} mbit=20"),
     Row("busy-cpu", 1, "cpu {0} share=0.5"),
-    Row("join", 1, "start n6"),
+    Row("join", 1, "start laptop"),
     Row("sigterm", 1, "drain {0}; wait 0.05; fail_over {0}"),
     Row("two-crashes", 10, "crash {0}; crash {1}"),
     Row("partition", 10, "partition {0},{1},{2}; wait 0.75; fail_over {minority}"),

@@ -313,8 +313,7 @@ void Membership::SelectScheduler() {
     const NodeView& view = view_.nodes.at(node);
     const wire::NodeReport& report = GetReport(node);
     return std::tuple(!view.is_reachable, !view.can_compute, view.is_draining,
-                      !report.reaches_majority(), !report.is_well_connected(),
-                      !view.stores_records);
+                      !report.reaches_majority(), !report.is_well_connected());
   };
   view_.scheduler = std::ranges::min_element(view_.nodes, {}, [&](const auto& entry) {
                       return get_rank(entry.first);

@@ -54,7 +54,7 @@ class StoreBuilder {
         state_(std::move(state)),
         context_{.unix_ms = unix_ms},
         clock_(context_, {.retention_period = Duration(0)}, state_),
-        unused_store_(context_, clock_, {}, /*stores_records=*/false, /*random_id=*/1),
+        unused_store_(context_, clock_, {}, /*random_id=*/1),
         catalog_(unused_store_, clock_, {}) {
     clock_.SetUpgradeRetentionMs(state_.voter().configuration().upgrade_retention_ms());
     AddRestoreVersion(catalog_, clock_, min_restore_version);

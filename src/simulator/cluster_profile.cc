@@ -15,11 +15,10 @@ ClusterProfile DrawClusterProfile(Environment& environment) {
   profile.balancing = environment.DrawPercent(20) ? Balancing::kHeads : Balancing::kAuto;
   for (size_t index = 0; index < profile.nodes.size(); ++index) {
     auto& [hardware, link] = profile.nodes[index];
-    // The first two nodes are storage nodes on distinct machines, so that commits are possible.
+    // The first two nodes are on distinct machines, so that commits are possible.
     const bool shares_machine = index >= 2 && environment.DrawPercent(12);
     hardware.machine_id =
         shares_machine ? profile.nodes[index - 1].hardware.machine_id : fmt::format("m{}", index);
-    hardware.stores_records = index < 2 || environment.DrawPercent(85);
     hardware.thread_count = 4;
     // One node prefills 2,000 tokens in about a second, and decodes about 25 tokens a second.
     hardware.operations_per_second = environment.DrawInteger(25, 70) * 1e9;
@@ -31,8 +30,7 @@ ClusterProfile DrawClusterProfile(Environment& environment) {
   }
   // The third node can be removed, which must not take the vote of the second machine with it.
   const auto& nodes = profile.nodes;
-  if (nodes.size() > 3 && nodes[2].hardware.stores_records &&
-      nodes[2].hardware.machine_id != nodes[1].hardware.machine_id) {
+  if (nodes.size() > 3 && nodes[2].hardware.machine_id != nodes[1].hardware.machine_id) {
     profile.founder_index = environment.DrawInteger(0, 2);
   }
   if (environment.DrawPercent(30)) {
@@ -49,11 +47,9 @@ ClusterProfile BuildOfficeProfile(int machine_count) {
   constexpr std::array kBitsPerSecond = {900e6, 900e6, 900e6, 500e6, 300e6, 100e6};
   ClusterProfile profile{.model_hash = kLargeModelHash};
   for (int index = 0; index <= machine_count; ++index) {
-    const bool is_laptop = index == machine_count;
-    const double bits_per_second = is_laptop ? 300e6 : kBitsPerSecond.at(index);
+    const double bits_per_second = index == machine_count ? 300e6 : kBitsPerSecond.at(index);
     // These rates give 12 s for 12,000 tokens on six machines, and a decode step of 100 ms.
     profile.nodes.push_back({{.machine_id = fmt::format("m{}", index),
-                              .stores_records = !is_laptop,
                               .thread_count = 8,
                               .operations_per_second = 4.2e12,
                               .memory_bytes_per_second = 105e9,
@@ -80,7 +76,6 @@ ClusterProfile BuildFirmProfile(int storage_count, int lent_count, double uplink
                              .emplace_back(templates[is_wireless ? 1 : 0])
                              .hardware;
     hardware.machine_id = fmt::format("m{}", index);
-    hardware.stores_records = index < storage_count;
     hardware.topology.source = ZoneSource::kUnknown;
     if (index % 2 == 1) hardware.topology.site = {"floor2", uplink_bits_per_second};
     if (is_wireless)

@@ -20,14 +20,15 @@ struct ClusterProfile {
   Balancing balancing = Balancing::kAuto;
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
+  bool starts_workers = true;
   bool keeps_spares = true;
 };
 
 // Draws two to six machines, and one more, for the small model.
 ClusterProfile DrawClusterProfile(Environment& environment);
 
-// Returns the first `machine_count` of the office's six 16 GB machines and a lent laptop, with the
-// large model.
+// Returns the first `machine_count` of the office's six 16 GB machines and one more on Wi-Fi, with
+// the large model.
 ClusterProfile BuildOfficeProfile(int machine_count);
 
 // Puts the office's Wi-Fi machines on one channel of 300 Mbit/s, and makes all zones unknown.

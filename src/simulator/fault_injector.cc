@@ -131,12 +131,11 @@ bool FaultInjector::PauseNode(int node) {
 
 // Trusts what the stores report, so a store that reports its restoration too early loses a record.
 bool FaultInjector::CanLoseDisk(int node) const {
-  if (has_corrupt_disk_ || node == removed_node_ || !cluster_.GetNode(node).hardware.stores_records)
-    return false;
+  if (has_corrupt_disk_ || node == removed_node_) return false;
   bool is_removal_repaired = !removed_node_;
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
     const SimulatedNode& other = cluster_.GetNode(index);
-    if (index == removed_node_ || !other.hardware.stores_records) continue;
+    if (index == removed_node_) continue;
     const wire::StoreState state = other.disk->LoadSnapshot().state;
     const bool is_restored = state.is_restored() && !state.voter().needs_catch_up() &&
                              state.disk_id() != rolled_back_disk_id_;
@@ -158,9 +157,7 @@ bool FaultInjector::IsRollbackDetectable(int node, const wire::StoreState& backu
   if (HasMajority(backup.voter().configuration().nodes(), {GetNodeId(node)})) return false;
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
     const SimulatedNode& peer = cluster_.GetNode(index);
-    if (index == node || index == removed_node_ || !peer.has_joined ||
-        !peer.hardware.stores_records)
-      continue;
+    if (index == node || index == removed_node_ || !peer.has_joined) continue;
     const auto positions = peer.disk->LoadSnapshot().state.voter().peer_positions();
     const auto known = positions.find(GetNodeId(node));
     if (known == positions.end() || known->second.disk_id() != backup.disk_id() ||
@@ -206,7 +203,6 @@ bool FaultInjector::CorruptDisk(int node) {
 }
 
 bool FaultInjector::FillDisk(int node) {
-  if (!cluster_.GetNode(node).hardware.stores_records) return false;
   cluster_.GetNode(node).disk->SetFull(true);
   ScheduleUndo([this, node] { cluster_.GetNode(node).disk->SetFull(false); });
   return true;
@@ -327,8 +323,7 @@ void FaultInjector::StopRemovedNode(int node) {
 // Only a restored store shows the cluster that every record has two copies.
 bool FaultInjector::HasRestoredStore() const {
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
-    if (index != removed_node_ && cluster_.GetNode(index).hardware.stores_records &&
-        cluster_.GetNode(index).disk->LoadSnapshot().state.is_restored())
+    if (index != removed_node_ && cluster_.GetNode(index).disk->LoadSnapshot().state.is_restored())
       return true;
   }
   return false;

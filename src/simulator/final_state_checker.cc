@@ -24,7 +24,7 @@ std::optional<std::string> FindSurplusCopy(const SimulatedCluster& cluster) {
   std::map<std::string, int> copy_counts;
   for (const int index : cluster.ListRunningNodes()) {
     const SimulatedNode& node = cluster.GetNode(index);
-    if (node.hardware.stores_records) storage_machines.insert(node.hardware.machine_id);
+    storage_machines.insert(node.hardware.machine_id);
     for (const wire::RecordSummary& summary : node.disk->LoadSnapshot().records) {
       if (!summary.is_released()) ++copy_counts[summary.metadata().response_id()];
     }
@@ -54,10 +54,6 @@ std::optional<std::string> FindStorageProblem(
     for (const wire::SpanFileMetadata& file : node.disk->GetSpanStore().ListFiles().files) {
       if (const std::string& id = file.last_use().response_id(); deleted_ids.contains(id))
         return fmt::format("n{} holds a span file of deleted record {}", index, id);
-    }
-    if (!node.hardware.stores_records) {
-      if (snapshot.records.empty()) continue;
-      return fmt::format("n{} only lends compute but holds a record", index);
     }
     if (!snapshot.state.is_restored()) return fmt::format("n{} is not restored", index);
     if (snapshot.state.voter().needs_catch_up()) return fmt::format("n{} does not vote", index);

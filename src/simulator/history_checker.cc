@@ -157,7 +157,6 @@ void HistoryChecker::CheckDurability(const CallHistory& call, const ResponseHist
   std::set<std::string> machines;
   for (int index = 0; index < cluster_.CountNodes(); ++index) {
     const SimulatedNode& node = cluster_.GetNode(index);
-    if (!node.hardware.stores_records) continue;
     bool has_copy = HasTokens(node.disk->GetWrittenCounts(), call.response_id, call.received_count);
     for (const LostDisk& disk : node.lost_disks) {
       // Only the tokens that the process in the gateway's view had synced are excused.

@@ -42,8 +42,10 @@ void Network::Send(int sender, OutgoingMessage message) {
   while (GetHostId(receiver) != message.destination) {
     if (++receiver == std::ssize(hosts_)) return;  // As the transport does for an unknown peer.
   }
+  const NodeId& relay_source = message.envelope.relay().source();
+  const int source = relay_source.empty() ? sender : GetNodeIndex(relay_source);
   for (const SendObserver& observer : observers_) {
-    if (message.envelope.has_session()) observer(sender, receiver, message.envelope.session());
+    if (message.envelope.has_session()) observer(source, receiver, message.envelope.session());
   }
   const Direction& direction = GetDirection(sender, receiver);
   if (!direction.is_connected) return;

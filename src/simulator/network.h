@@ -40,7 +40,8 @@ class Network {
     return directions_[sender][GetNodeIndex(receiver)].block_count > 0;
   }
 
-  // `observer` gets each session message when its sender queues it, even if it is then lost.
+  // `observer` gets each session message when its sender queues it, even if it is then lost. A
+  // relayed one has its original sender.
   void AddSendObserver(SendObserver observer) { observers_.push_back(std::move(observer)); }
 
   void Send(int sender, OutgoingMessage message);

@@ -162,7 +162,6 @@ void WriteEntry(Environment& environment, SimulatedCluster& cluster, int node,
 void RunCopiesWithSurvivor(Environment& environment, SimulatedCluster& cluster,
                            const HistoryChecker& checker) {
   const int survivor = cluster.CountNodes() - 1;
-  if (!cluster.GetNode(survivor).hardware.stores_records) return;
   const std::vector<wire::Member> members = cluster.GetNode(0).core->GetMembership().ListMembers();
   std::vector<std::unique_ptr<FakeDisk>> copies(survivor);
   for (int node = 0; node < survivor; ++node)
@@ -183,7 +182,6 @@ void RunCopiesWithSurvivor(Environment& environment, SimulatedCluster& cluster,
   environment.RunFor(10s);
   environment.Count("procedure: two histories met");
   for (int node = 0; node <= survivor; ++node) {
-    if (!cluster.GetNode(node).hardware.stores_records) continue;
     if (HasEntry(cluster.GetNode(node), node == survivor ? "history/copy" : "history/original"))
       environment.ReportViolation("history", "n{} has merged the other history", node);
     if (cluster.GetNode(node).core->HasLease())

@@ -40,7 +40,8 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
     network_.SetLink(index, link);
     network_.SetTopology(index, hardware.topology);
     CoreSettings settings = BuildSettings(index, {.hardware = hardware, .ordinary_link = link}, 0);
-    workers_.emplace_back(environment_, network_, index, hardware, std::move(settings)).Start();
+    workers_.emplace_back(environment_, network_, index, hardware, std::move(settings));
+    if (profile_.starts_workers) workers_.back().Start();
   }
 }
 
@@ -55,7 +56,7 @@ CoreSettings SimulatedCluster::BuildSettings(int index, const SimulatedNode& nod
   membership.node_id = GetNodeId(index);
   membership.machine_id = node.hardware.machine_id;
   membership.incarnation = node.incarnation;
-  membership.stores_records = node.hardware.stores_records;
+  membership.stores_records = index < CountNodes();
   membership.model_hash = profile_.model_hash;
   membership.known_members = node.stored_members;
   const NodeTopology& topology = node.hardware.topology;
@@ -74,7 +75,6 @@ CoreSettings SimulatedCluster::BuildSettings(int index, const SimulatedNode& nod
 void SimulatedCluster::Start(int index) {
   environment_.Log("n{} starts", index);
   SimulatedNode& node = nodes_[index];
-  if (!node.hardware.stores_records) ReplaceDisk(index);
   node.has_joined = true;
   RandomStream stream =
       environment_.CreateStream(RandomPurpose::kProcessStart, index, node.start_count++);
@@ -94,12 +94,10 @@ void SimulatedCluster::Start(int index) {
   node.core = std::make_unique<NodeCore>(BuildSettings(index, node, stream.DrawBits()),
                                          std::move(snapshot), GetMonotonicTime(index));
   network_.StartNode(index);
-  if (node.hardware.stores_records) {
-    const auto handle_event = [this, index](SpanFileEvent event) {
-      HandleInput(index, std::move(event));
-    };
-    handle_event(node.disk->GetSpanStore().Attach(*node.process, handle_event));
-  }
+  const auto handle_event = [this, index](SpanFileEvent event) {
+    HandleInput(index, std::move(event));
+  };
+  handle_event(node.disk->GetSpanStore().Attach(*node.process, handle_event));
   node.process->Schedule(stream.DrawDuration(0us, kTickInterval),
                          [this, index] { RunTick(index); });
   activation_handler_(index);

@@ -285,7 +285,7 @@ bool CatalogSync::CanSkipRestoration() const {
 void CatalogSync::UpdateRestoredState() {
   if (context_.store.GetStatus().state().is_restored()) return;
   const NodeId& self = context_.view.self;
-  if (!context_.storage_set.IsAdmitted(self) && context_.view.nodes.at(self).stores_records) return;
+  if (!context_.storage_set.IsAdmitted(self)) return;
   const std::set<NodeId>& members = context_.storage_set.GetMembers();
   if (CanSkipRestoration()) {
     restoration_id_ = 0;

@@ -54,14 +54,14 @@ bool HasEntry(RecordStore& store, const std::string& key) {
 
 TEST(CopiedStoreTest, AnyNumberOfStoresMovesAtOnceWithoutALoss) {
   TestCluster cluster(5);
-  cluster.AddNode(0, /*stores_records=*/false);
   std::vector<int> moved_indexes;
   for (int index = 0; index < 5; ++index) {
     const std::string id = cluster.CreateClosedRecord(index, 2);
     moved_indexes.push_back(index);
     StartCopies(cluster, CopyStores(cluster, moved_indexes));
     cluster.RunFor(15s);
-    ASSERT_FALSE(GetErrorCode(cluster.Call(5, ReadRecordCall{id, "ann"}))) << index;
+    for (int reader = 0; reader < 5; ++reader)
+      ASSERT_FALSE(GetErrorCode(cluster.Call(reader, ReadRecordCall{id, "ann"}))) << index;
   }
   for (const int index : moved_indexes) {
     EXPECT_THAT(cluster.GetNode(index).set_aside_stores, IsEmpty());
@@ -224,29 +224,6 @@ TEST(CopiedStoreTest, JoinToALoneCopyOfTheFounderDoesNotReplaceTheRunningMembers
   }
   EXPECT_THAT(cluster.GetReplication(4).DescribeStatus()["voters"], SizeIs(5));
   EXPECT_THAT(cluster.GetNode(0).set_aside_stores, SizeIs(1));
-}
-
-TEST(CopiedStoreTest, LaptopOfAnotherHistoryRejoinsAndChangesNothing) {
-  TestCluster cluster(3);
-  cluster.AddNode(0, /*stores_records=*/false);
-  cluster.RunFor(3s);
-  StoreCopies copies = CopyStores(cluster, {0, 1, 2});
-  cluster.Call(0, WriteRegistryCall{"removed/other", "1"});
-  cluster.RestartWithEmptyDisk(1);
-  cluster.RunFor(8s);
-  cluster.Partition({0, 0, 0, 1});
-  StartCopies(cluster, std::move(copies));
-  cluster.RunFor(8s);
-  cluster.Crash(1);
-  cluster.Start(1);
-  cluster.RunFor(8s);
-  cluster.Crash(2);
-  cluster.Partition({0, 0, 0, 0});
-  cluster.RunFor(10s);
-  for (const int index : {0, 1, 3}) {
-    ASSERT_TRUE(cluster.GetReplication(index).CanCommit()) << index;
-    EXPECT_THAT(ReadRegistry(cluster, index, "removed/"), IsEmpty());
-  }
 }
 
 TEST(IdentityCheckTest, RecoveryOfAnEarlierReleaseCompletesAfterTheUpgrade) {

@@ -65,7 +65,7 @@ std::vector<AdmittedPeer> PeerAdmission::UpdateState() {
 
 void PeerAdmission::UpdateMemberKeys() {
   const wire::Configuration& configuration = context_.storage_set.GetConfiguration();
-  // A node without a store can first learn a configuration that predates its own admission. With a
+  // An emptied store can first learn a configuration that predates its own admission. With a
   // lease that one is current, because the stores were rolled back.
   const bool is_outdated = configuration.slot() < member_keys_.slot() && !lease_.IsHeld();
   if (configuration.slot() == 0 || is_outdated ||

@@ -35,7 +35,7 @@ void QuorumRound::StartAttempt() {
   process_check_.reset();
   using enum Broadcast::Audience;
   broadcast_ = std::make_unique<Broadcast>(
-      context_, goal_ == Goal::kConfirmed ? kAllNodes : kStorageSet, request_);
+      context_, goal_ == Goal::kConfirmed ? kStorageNodes : kStorageSet, request_);
 }
 
 QuorumRound::State QuorumRound::Poll() {

@@ -54,8 +54,7 @@ std::set<NodeId> Reconfiguration::ListDepartingNodes() const {
   std::set<NodeId> departing_nodes;
   for (const NodeId& node : context_.storage_set.GetMembers()) {
     // Only a node that returns after the upgrade can bring the removal of a member.
-    if (context_.catalog.IsRemoved(node) ||
-        (context_.view.IsReachable(node) && !context_.view.nodes.at(node).stores_records)) {
+    if (context_.catalog.IsRemoved(node)) {
       departing_nodes.insert(node);
     }
   }
@@ -70,9 +69,8 @@ std::optional<StorageNodes> Reconfiguration::FindMembershipChange() const {
   std::optional<StorageNodes> nodes;
   for (const auto& [node, member] : context_.view.nodes) {
     const wire::StoreStatus& status = context_.directory.GetStatus(node);
-    if (!member.is_reachable || !member.stores_records || !status.accepts_writes() ||
-        status.state().version() == 0 || status.slot() > configuration.slot() ||
-        !admission_.IsAdmitted(node))
+    if (!member.is_reachable || !status.accepts_writes() || status.state().version() == 0 ||
+        status.slot() > configuration.slot() || !admission_.IsAdmitted(node))
       continue;
     const wire::StorageNode* listed = FindStorageNode(configuration.nodes(), node);
     if (listed != nullptr ? listed->machine_id() == member.machine_id

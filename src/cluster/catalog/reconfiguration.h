@@ -9,8 +9,8 @@
 namespace seqsplit {
 
 // Proposes the ordered changes that no client asks for. It chooses the first configuration of an
-// upgrade, records members' keys, adds the storage nodes that join, retires those that now only
-// lend compute, and completes what a failed proposer left unfinished.
+// upgrade, records members' keys, adds the storage nodes that join, retires removed ones, and
+// completes what a failed proposer left unfinished.
 //
 // The first reachable voter acts at once. Each other one waits a little longer than the one before.
 class Reconfiguration {

@@ -57,7 +57,8 @@ class StorageSet {
   // Returns the number of machines of the members among `present` that are not leaving.
   int CountMachines(const std::set<NodeId>& present) const;
 
-  // A hash of the nodes whose copies are gone: they were removed, or now only lend compute.
+  // A hash of the nodes whose copies are gone: they were removed, or became `--lend-only` members
+  // in a release up to 0.2.4.
   uint64_t GetRetiredDigest() const { return configuration_.retired_digest(); }
 
  private:

@@ -19,7 +19,6 @@ bool Broadcast::Poll() {
   });
   for (const auto& [node, member] : context_.view.nodes) {
     if (!member.is_reachable || recipients_.contains(node)) continue;
-    if (audience_ == Audience::kStorageNodes && !member.stores_records) continue;
     if (audience_ == Audience::kStorageSet && !context_.storage_set.GetMembers().contains(node))
       continue;
     Messenger::Subscription subscription = context_.messenger.Subscribe(

@@ -11,8 +11,7 @@ namespace seqsplit {
 class Broadcast {
  public:
   enum class Audience : uint8_t {
-    kAllNodes,
-    kStorageNodes,  // Every node that has a store.
+    kStorageNodes,  // Every reachable member.
     kStorageSet,    // Those of them that the configuration lists.
   };
 

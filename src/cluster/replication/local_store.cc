@@ -25,10 +25,9 @@ wire::DiskPosition GetPosition(const wire::StoreState& state) {
 }  // namespace
 
 LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
-                       const StoreSnapshot& snapshot, bool stores_records, uint64_t random_id)
+                       const StoreSnapshot& snapshot, uint64_t random_id)
     : context_(context),
       clock_(clock),
-      stores_records_(stores_records),
       is_replacement_(!snapshot.state.is_restored()),
       has_drawn_disk_id_(snapshot.state.disk_id() == 0),
       voter_(snapshot.state.voter()),
@@ -37,13 +36,13 @@ LocalStore::LocalStore(CoreContext& context, const ClusterClock& clock,
   status_.mutable_state()->clear_voter();
   if (snapshot.state.disk_id() == 0) {
     status_.mutable_state()->set_disk_id(random_id);
-    voter_.set_needs_catch_up(stores_records);
+    voter_.set_needs_catch_up(true);
   }
   if (voter_.needs_catch_up()) voter_.set_lacks_key_votes(true);
   status_.set_lacks_key_votes(voter_.lacks_key_votes());
   status_.set_process_id(random_id);
-  status_.set_accepts_writes(stores_records);
-  status_.set_is_loaded(stores_records && !snapshot.failure);
+  status_.set_accepts_writes(true);
+  status_.set_is_loaded(!snapshot.failure);
   status_.set_needs_catch_up(voter_.needs_catch_up());
   status_.set_slot(voter_.configuration().slot());
   *voter_.add_earlier_runs() = GetPosition(snapshot.state);
@@ -247,7 +246,7 @@ void LocalStore::PublishStatus() {
 
 void LocalStore::SetFailure(std::optional<Error> failure) {
   failure_ = std::move(failure);
-  status_.set_accepts_writes(stores_records_ && !failure_);
+  status_.set_accepts_writes(!failure_);
   status_.set_sequence(status_.sequence() + 1);
   next_probe_time_ = context_.now + kProbeInterval;
   if (!failure_) {

@@ -25,7 +25,7 @@ class LocalStore {
 
   // `random_id` identifies this process, and the store too if that is new.
   LocalStore(CoreContext& context, const ClusterClock& clock, const StoreSnapshot& snapshot,
-             bool stores_records, uint64_t random_id);
+             uint64_t random_id);
 
   // `continuation`, if any, runs with the command's event.
   void Submit(StoreOperation operation, Continuation continuation = nullptr);
@@ -76,7 +76,6 @@ class LocalStore {
 
   CoreContext& context_;
   const ClusterClock& clock_;
-  bool stores_records_;
   bool is_replacement_;
   bool has_drawn_disk_id_;  // In this process, so every other store of this node is an earlier one.
   wire::StoreStatus status_;

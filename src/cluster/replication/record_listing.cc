@@ -145,6 +145,7 @@ bool RecordListing::IsAwaited(const NodeId& node) const {
   const auto& replies = broadcast_->GetReplies();
   if (replies.contains(node)) return false;
   const auto member = context_.view.nodes.find(node);
+  // A `--lend-only` member of a release up to 0.2.4 stays in the view until it is removed.
   if (member != context_.view.nodes.end() && !member->second.stores_records) return false;
   return context_.messenger.GetUnreachableDuration(node) < kMinAbsenceDuration ||
          std::ranges::any_of(

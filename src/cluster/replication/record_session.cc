@@ -135,7 +135,7 @@ void RecordSession::AnnounceCancellation(bool is_failure) {
       wire::CatalogEntry::CANCELLATION, writer_->GetRecord().metadata(), "");
   message.mutable_catalog_entries(0)->set_is_failure(is_failure);
   context_.catalog.Merge(message.catalog_entries());
-  const Broadcast announcement(context_, Broadcast::Audience::kAllNodes, std::move(message));
+  const Broadcast announcement(context_, Broadcast::Audience::kStorageNodes, std::move(message));
 }
 
 std::vector<wire::Token> RecordSession::CopyTokens() const {

@@ -89,7 +89,7 @@ void RecordWriter::HandleReply(ReplicaState& replica, const wire::WriteReply& re
   replica.pending_writes.pop_front();
   replica.disk_id = reply.disk_id();
   replica.synced_count = reply.end_index();
-  // Restoration does not wait for an unreachable gateway that only lends compute, so this reply
+  // Restoration does not wait for an unreachable gateway that is still joining, so this reply
   // can be its first news of an emptied disk.
   for (const uint64_t disk_id : reply.replaced_disk_ids()) {
     for (auto& [node, other] : replicas_) {

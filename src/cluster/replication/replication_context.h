@@ -22,7 +22,7 @@ struct ReplicationContext {
         view(cluster_view),
         random(settings.random_seed),
         clock(core, settings, snapshot.state),
-        store(core, clock, snapshot, view.nodes.at(view.self).stores_records, random() | 1),
+        store(core, clock, snapshot, random() | 1),
         catalog(store, clock, snapshot.catalog),
         messenger(core, view, catalog, random()),
         storage_set(store, catalog, clock, view),

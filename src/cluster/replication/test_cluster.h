@@ -37,7 +37,6 @@ struct TestNode {
   bool is_disk_full = false;
   bool is_store_unreadable = false;  // At its next start.
   bool is_late_member = false;
-  bool stores_records = true;
   bool is_draining = false;
   std::optional<int64_t> stopped_unix_ms;  // Its wall clock, if that does not advance.
   uint64_t incarnation = 0;
@@ -122,10 +121,9 @@ class TestCluster {
   }
 
   // The node learns of all members, and they learn of it when they reach it.
-  void AddNode(int side, bool stores_records = true) {
+  void AddNode(int side) {
     const int index = static_cast<int>(nodes_.size());
-    nodes_.push_back(
-        {.machine_id = GetName(index), .is_late_member = true, .stores_records = stores_records});
+    nodes_.push_back({.machine_id = GetName(index), .is_late_member = true});
     sides_.push_back(side);
     Start(index);
   }
@@ -155,8 +153,7 @@ class TestCluster {
         nodes_[index].view.nodes[GetName(peer)] = {.machine_id = nodes_[peer].machine_id,
                                                    .incarnation = nodes_[peer].incarnation,
                                                    .is_reachable = IsConnected(index, peer),
-                                                   .is_draining = nodes_[peer].is_draining,
-                                                   .stores_records = nodes_[peer].stores_records};
+                                                   .is_draining = nodes_[peer].is_draining};
       }
     }
   }

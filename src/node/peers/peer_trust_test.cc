@@ -19,7 +19,6 @@ using namespace std::chrono_literals;
 struct Machine {
   NodeId id;
   std::string secret;
-  bool stores_records = true;
   bool is_member = false;
   // For a removed machine, under any name: the number of secrets that it may know.
   std::optional<size_t> known_secret_count;
@@ -57,7 +56,7 @@ bool IsAccepted(const PeerTrust& trust, const NodeId& peer,
 class PeerTrustTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
-    Machine& founder = AddMachine(secrets_.back(), /*stores_records=*/true);
+    Machine& founder = AddMachine(secrets_.back());
     const StoreCommand command{
         .operation = SaveStoreState{BuildFounderState(founder.id, founder.id, /*random_id=*/1)}};
     founder.store->ExecuteBatch({&command, 1});
@@ -77,7 +76,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
   void JoinNode() {
     if (ListMembers().size() >= 7) return;
     Machine& seed = StartMajority();
-    Machine& joiner = AddMachine(secrets_.back(), ListStorageNodes().size() < 4 || DrawBit());
+    Machine& joiner = AddMachine(secrets_.back());
     joiner.seeds = {seed.id};
     StartNode(joiner);
     ASSERT_TRUE(RunUntil([&] {
@@ -92,7 +91,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
   }
 
   void RemoveNode() {
-    if (ListStorageNodes().size() <= 3) return;
+    if (ListMembers().size() <= 3) return;
     // The members that stay off miss the removal.
     Machine& handler = StartMajority();
     Machine* removed = DrawElement(ListMembers());
@@ -119,7 +118,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
         ListMachines([](const Machine& machine) { return machine.known_secret_count.has_value(); });
     if (removed_machines.empty()) return;
     Machine& removed = *DrawElement(removed_machines);
-    Machine& renamed = AddMachine(secrets_[*removed.known_secret_count - 1], DrawBit());
+    Machine& renamed = AddMachine(secrets_[*removed.known_secret_count - 1]);
     renamed.known_secret_count = removed.known_secret_count;
     for (Machine* member : ListMembers()) {
       renamed.seeds.insert(member->id);
@@ -154,7 +153,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
     for (Machine& machine : machines_) StopNode(machine);
     paused.core = std::move(paused_core);
     paused.clock_lag = now_ - pause_time;
-    Machine& renamed = AddMachine(removed.secret, /*stores_records=*/true);
+    Machine& renamed = AddMachine(removed.secret);
     renamed.seeds = {paused.id};
     StartNode(renamed);
     RunFor(2s);
@@ -178,7 +177,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
   }
 
   void SaveBackup() {
-    for (Machine* member : ListStorageNodes()) {
+    for (Machine* member : ListMembers()) {
       if (member->backup_store && DrawBit()) continue;
       member->backup_store = member->store->CopyToMemory().value();
       member->backup_state = member->state;
@@ -186,7 +185,7 @@ class PeerTrustTest : public testing::TestWithParam<int> {
   }
 
   void RestoreBackup() {
-    Machine& restored = *DrawElement(ListStorageNodes());
+    Machine& restored = *DrawElement(ListMembers());
     if (!restored.backup_store) return SaveBackup();
     StopNode(restored);
     restored.store = restored.backup_store->CopyToMemory().value();
@@ -242,20 +241,14 @@ class PeerTrustTest : public testing::TestWithParam<int> {
 
   std::vector<Machine*> ListMembers() { return ListMachines(&Machine::is_member); }
 
-  std::vector<Machine*> ListStorageNodes() {
-    return ListMachines(
-        [](const Machine& machine) { return machine.is_member && machine.stores_records; });
-  }
-
   Machine& FindMachine(const NodeId& node) {
     return *std::ranges::find(machines_, node, &Machine::id);
   }
 
-  Machine& AddMachine(const std::string& secret, bool stores_records) {
+  Machine& AddMachine(const std::string& secret) {
     Machine& machine = machines_.emplace_back();
     machine.id = fmt::format("{}-{}", random_() % 10, machines_.size());
     machine.secret = secret;
-    machine.stores_records = stores_records;
     machine.state.set_node_id(machine.id);
     machine.store = RecordStore::OpenInMemory();
     return machine;
@@ -263,13 +256,11 @@ class PeerTrustTest : public testing::TestWithParam<int> {
 
   void StartNode(Machine& machine) {
     if (machine.core) return;
-    if (!machine.stores_records) machine.store = RecordStore::OpenInMemory();
     const auto& members = machine.state.members();
     CoreSettings settings{
         .membership = {.node_id = machine.id,
                        .machine_id = machine.id,
                        .incarnation = random_() | 1,
-                       .stores_records = machine.stores_records,
                        .key_fingerprint = GetKey(machine.id),
                        .known_members = {members.begin(), members.end()}},
         .admission = BuildAdmissionSettings(GetKey(machine.id), machine.secret, machine.state),
@@ -428,8 +419,6 @@ TEST_P(PausedMemberTest, AdmitsNoRemovedMachineUnderANewName) { RejoinThroughPau
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PausedMemberTest, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, PeerTrustTest, testing::Range(1, 31));
-// A node that lends compute restarts beside a member that has missed its join.
-INSTANTIATE_TEST_SUITE_P(Regressions, PeerTrustTest, testing::Values(255, 451));
 
 }  // namespace
 }  // namespace seqsplit

@@ -60,6 +60,10 @@ ClusterProfile BuildProfile(const Command& command) {
   if (const int64_t megabyte_count = command.GetInteger("memory_mb", 0); megabyte_count > 0) {
     for (auto& node : profile.nodes) node.hardware.memory_budget_bytes = megabyte_count << 20;
   }
+  if (profile.workers.empty()) {
+    profile.workers.emplace_back(profile.nodes.back()).hardware.machine_id = "laptop";
+    profile.starts_workers = false;
+  }
   return profile;
 }
 
@@ -118,6 +122,10 @@ class ScenarioRunner {
       clients_.LeaveGateways(FindNodes(command.name));
     } else if (verb == "alias") {
       SetAlias(command);
+    } else if (verb == "start" && command.name == "laptop") {
+      cluster_.GetWorkers().front().Start();
+    } else if (verb == "drain" && command.name == "laptop") {
+      cluster_.GetWorkers().front().PostInput(MembershipInput(DrainRequested{}));
     } else {
       ChangeNode(command, FindNode(command.name));
     }

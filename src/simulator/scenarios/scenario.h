@@ -3,7 +3,7 @@
 // A scenario is a script for a simulated office with the 8B model's times and sizes. Each command
 // is a line `VERB NAME KEY=VALUE...`, and the indented lines after it are its expected trace.
 //
-//   cluster office [machines=6] [memory_mb=]  Starts n0, n1, ... The next node is a lent laptop.
+//   cluster office [machines=6] [memory_mb=]  Starts n0, n1, ... The worker `laptop` is off.
 //                  [is_compressed=0]          By default, plans for over 8,000 tokens are lossless.
 //                  [has_coarse_summary=0]     With 1, plans have clusters and a coarse summary.
 //                  [shares_channel=0]         With 1, the Wi-Fi machines are on one channel.

@@ -137,7 +137,7 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     raise_metric("first_token_s", first_token_delay.value_or(Duration()));
     metrics["streaming"] += is_streaming;
     metrics["with_standby"] += is_streaming && !roles.ready_standby.empty();
-    metrics["on_laptop"] += is_streaming && roles.owner == GetNodeId(cluster_.CountNodes() - 1);
+    metrics["on_laptop"] += is_streaming && roles.owner == GetNodeId(cluster_.CountNodes());
     metrics["on_time"] += first_token_delay && !is_late;
     metrics["prefills"] += client.header && client.header->cached_token_count() == 0;
     metrics["late"] += is_late;

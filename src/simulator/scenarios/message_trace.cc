@@ -53,8 +53,9 @@ void MessageTrace::AddPlanRequest(const wire::PlanRequest& request) {
 
 void MessageTrace::AddAssignment(const NodeId& receiver, const wire::JobAssignment& assignment) {
   const wire::ResponseHeader& header = assignment.header();
-  const std::string& principal = header.principal();
-  response_principals_[header.response_id()] = principal;
+  // The assignment of a worker has no principal.
+  std::string& principal = response_principals_[header.response_id()];
+  if (!header.principal().empty()) principal = header.principal();
   Job& job = jobs_[assignment.job_id()];
   if (job.number == 0) {
     job = {principal, ++job_counts_[principal]};

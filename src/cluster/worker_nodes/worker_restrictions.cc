@@ -30,7 +30,10 @@ WorkerRestrictions::WorkerRestrictions(std::set<std::string> subjects)
 
 std::string WorkerRestrictions::QualifyCacheScope(const std::string& principal,
                                                   const std::string& cache_scope) const {
-  if (cache_scope.empty()) return {};
+  // A matter with a restricted member is restricted as a whole, so it keeps its stored contexts.
+  if (cache_scope.empty() ||
+      (cache_scope.starts_with(GetMatterScope("")) && !subjects_.contains(principal)))
+    return cache_scope;
   return (AllowsWorkers(principal, cache_scope) ? unrestricted_prefix_ : kRestrictedPrefix) +
          cache_scope;
 }

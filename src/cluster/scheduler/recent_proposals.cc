@@ -69,7 +69,11 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
     if (view.nodes.contains(node)) view.nodes.at(node).is_reachable = false;
   }
   // A request that inherits its admission comes while its first gateway is only suspected.
-  if (request.is_admitted() && !request.has_replaced_plan()) {
+  // The nodes' backlogs then omit that gateway's prefills, so no other request may count on it.
+  const bool has_abandoned_prefill = std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.prefill_end_time > now && view.IsSuspected(entry.request_key.first);
+  });
+  if (has_abandoned_prefill || (request.is_admitted() && !request.has_replaced_plan())) {
     for (auto& [id, node] : view.nodes) node.is_reachable = view.IsResponsive(id);
   }
   // Such a request has released its earlier proposals, which workers refused.

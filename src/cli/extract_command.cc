@@ -30,32 +30,30 @@ Result<FieldSchema> ReadSchema(const ExtractOptions& options) {
   return FieldSchema::ParseJsonSchema(text);
 }
 
-Result<std::string> StreamAnswerText(const FailoverOptions& failover, const std::string& model_hash,
+Result<ModelAnswer> StreamAnswerText(const FailoverOptions& failover, const std::string& model_hash,
                                      ModelRequest request) {
   request["store"] = false;
-  std::string text;
+  ModelAnswer answer;
   std::string answer_model_hash = model_hash;
   const auto append_content = [&](const json& chunk) {
     answer_model_hash = chunk.value("/seqsplit/model_hash"_json_pointer, answer_model_hash);
-    const json::json_pointer content("/choices/0/delta/content");
-    if (chunk.contains(content) && chunk[content].is_string())
-      text += chunk[content].get<std::string>();
+    for (const json& choice : chunk.value("choices", json::array())) answer.AppendChoice(choice);
   };
   SEQSPLIT_RETURN_IF_ERROR(StreamChatCompletion(
       failover, request, {.on_chunk = append_content, .on_retry = [](const std::string&) {}}));
-  if (answer_model_hash == model_hash) return text;
+  if (answer_model_hash == model_hash) return answer;
   return MakeError(ErrorCode::kConflict,
                    "the cluster's model has changed during this run; repeat the command once "
                    "every node runs the new one");
 }
 
 // After an outage, an unstored answer has expired, or the request has passed its retry timeout.
-Result<std::string> GenerateAnswer(const FailoverOptions& failover, const std::string& model_hash,
+Result<ModelAnswer> GenerateAnswer(const FailoverOptions& failover, const std::string& model_hash,
                                    const ModelRequest& request) {
-  Result<std::string> text = StreamAnswerText(failover, model_hash, request);
-  if (text ||
-      (text.error().code != ErrorCode::kNotFound && text.error().code != ErrorCode::kUnavailable))
-    return text;
+  Result<ModelAnswer> answer = StreamAnswerText(failover, model_hash, request);
+  if (answer || (answer.error().code != ErrorCode::kNotFound &&
+                 answer.error().code != ErrorCode::kUnavailable))
+    return answer;
   return StreamAnswerText(failover, model_hash, request);
 }
 

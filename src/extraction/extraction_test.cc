@@ -18,10 +18,13 @@ FieldSchema MakeSchema(const std::vector<std::string>& fields) {
 std::string GetPrompt(const ModelRequest& request) { return request["messages"].dump(); }
 
 // Passes the requests for values to `generate_value`, and answers the others with `verdict`.
-AnswerGenerator AddVerdicts(const AnswerGenerator& generate_value,
-                            const std::string& verdict = "Yes") {
-  return [=](const ModelRequest& request) -> Result<std::string> {
-    return request.contains("response_format") ? generate_value(request) : verdict;
+AnswerGenerator AddVerdicts(
+    const std::function<Result<std::string>(const ModelRequest&)>& generate_value,
+    const ModelAnswer& verdict = {"Yes"}) {
+  return [=](const ModelRequest& request) -> Result<ModelAnswer> {
+    if (!request.contains("response_format")) return verdict;
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, generate_value(request));
+    return ModelAnswer{text};
   };
 }
 
@@ -81,7 +84,7 @@ TEST(FieldExtractionTest, GivesAPageOnlyForTextThatTheDocumentHas) {
 }
 
 json ExtractField(std::string_view document, const json& value, std::string_view quote,
-                  const json& value_schema = json::object(), const std::string& verdict = "Yes") {
+                  const json& value_schema = json::object(), const ModelAnswer& verdict = {"Yes"}) {
   const FieldSchema schema =
       FieldSchema::ParseJsonSchema(json{{"properties", {{"x", value_schema}}}}.dump()).value();
   const json answer = {{"value", value}, {"verbatim_quote", quote}};
@@ -93,7 +96,7 @@ TEST(FieldExtractionTest, ValueFromAClauseAboutAnotherMatterIsNotFound) {
   constexpr char kClause[] = "A party in breach has 10 days to cure it";
   const std::string document = fmt::format("Cover.\f{}. Texas law governs.", kClause);
   const auto extract_rejected = [&](const json& value, std::string_view quote) {
-    return ExtractField(document, value, quote, json::object(), "No,");
+    return ExtractField(document, value, quote, json::object(), {"No,"});
   };
   const json field = extract_rejected("10 days", "has 10 days");
   EXPECT_EQ(field["status"], "not_found");
@@ -108,6 +111,19 @@ TEST(FieldExtractionTest, ValueFromAClauseAboutAnotherMatterIsNotFound) {
   EXPECT_EQ(extract_rejected(true, kClause)["status"], "unsupported");
   EXPECT_EQ(ExtractField(document, "No", kClause, {{"type", "boolean"}})["value"], false);
   EXPECT_EQ(extract_rejected(false, "invented")["status"], "not_found");
+}
+
+TEST(FieldExtractionTest, UncertainConfirmationMarksTheValue) {
+  ModelAnswer verdict;
+  verdict.AppendChoice(
+      R"({"delta": {"content": "Yes"}, "logprobs": {"content": [{"logprob": -0.1}]}})"_json);
+  verdict.AppendChoice(
+      R"({"delta": {"content": "."}, "logprobs": {"content": [{"logprob": 0}]}})"_json);
+  verdict.AppendChoice(R"({"delta": {}, "logprobs": null})"_json);
+  const json field =
+      ExtractField("Cure it in 10 days.", "10 days", "in 10 days", json::object(), verdict);
+  EXPECT_EQ(field["status"], "unsupported");
+  EXPECT_EQ(field["closest_passage"]["quote"], "Cure it in 10 days");
 }
 
 TEST(FieldExtractionTest, StatementOfAbsenceIsNull) {

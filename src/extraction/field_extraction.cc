@@ -1,6 +1,7 @@
 #include "extraction/field_extraction.h"
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <utility>
 
@@ -19,6 +20,12 @@ constexpr size_t kMinPartByteCount = 256;
 // Requests with the default deadline run before one with a longer deadline.
 constexpr int kVerdictDeadlineMs = 3'600'000;
 constexpr int kVerdictTokenCount = 2;  // Markdown emphasis can precede the word.
+
+// With the 8B model, right periods had over 0.99, and half of the wrong ones under 0.97. Right
+// Booleans had as little as 0.76, so it does not apply to those. See journal/review-cells.md.
+constexpr double kMinConfirmationProbability = 0.98;
+
+enum class Verdict : uint8_t { kAccepted, kUncertain, kRejected };
 
 // Returns an offset near the middle of `text`: after a line if possible, or else after a word.
 size_t FindSplitOffset(std::string_view text) {
@@ -108,9 +115,9 @@ class FieldReader {
     const bool is_whole = part.size() == document_.text.size();
     const DocumentView view = is_whole ? document_ : DocumentView{document_.name, part};
     for (const bool is_retry : {false, true}) {
-      SEQSPLIT_ASSIGN_OR_RETURN(const std::string text,
+      SEQSPLIT_ASSIGN_OR_RETURN(const ModelAnswer reply,
                                 generate_answer_(schema_.BuildRequest(name_, view, is_retry)));
-      json answer = json::parse(text, nullptr, /*allow_exceptions=*/false);
+      json answer = json::parse(reply.text, nullptr, /*allow_exceptions=*/false);
       if (answer.is_object()) return answer;
     }
     return MakeError(ErrorCode::kDataCorrupt, "the model twice ended its answer before the value");
@@ -118,8 +125,9 @@ class FieldReader {
 
   // For an absent clause, a model cites the most similar one, such as the period to cure a breach
   // in place of a notice period. It recognises the difference when it reads only that passage.
-  Result<bool> IsRejectedByModel(std::string_view passage, const json& value) const {
+  Result<Verdict> RequestVerdict(std::string_view passage, const json& value) const {
     static const TextPattern kNegativeVerdict(R"((?i)^\W*no\b)");
+    static const TextPattern kPositiveVerdict(R"((?i)^\W*yes\b)");
     const std::string prompt = fmt::format(
         "Passage of a document:\n{}\n\nQuestion: {}\nProposed answer: {}\n\nDoes the passage "
         "expressly give this answer to exactly this question? Say No if it is about a different "
@@ -129,8 +137,12 @@ class FieldReader {
     ModelRequest request = BuildDocumentRequest({}, prompt, kVerdictTokenCount);
     request.erase("service_tier");
     request["deadline_ms"] = kVerdictDeadlineMs;
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string verdict, generate_answer_(request));
-    return kNegativeVerdict.OccursIn(verdict);
+    request["logprobs"] = true;
+    SEQSPLIT_ASSIGN_OR_RETURN(const ModelAnswer answer, generate_answer_(request));
+    if (kNegativeVerdict.OccursIn(answer.text)) return Verdict::kRejected;
+    const bool is_uncertain = !value.is_boolean() && kPositiveVerdict.OccursIn(answer.text) &&
+                              std::exp(answer.first_token_logprob) < kMinConfirmationProbability;
+    return is_uncertain ? Verdict::kUncertain : Verdict::kAccepted;
   }
 
   // Replaces each statement of absence in `value` with null, and removes it from a list. It stays
@@ -180,11 +192,13 @@ class FieldReader {
       const bool is_absent = is_optional && value == false;
       return is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
     }
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_rejected, IsRejectedByModel(source->quote, value));
+    SEQSPLIT_ASSIGN_OR_RETURN(const Verdict verdict, RequestVerdict(source->quote, value));
     const auto page = 1 + std::count(document_.text.begin(), source->value.begin(), kPageBreak);
-    if (!is_rejected && value_source) return BuildField("found", value, page, source->quote);
+    if (verdict == Verdict::kAccepted && value_source)
+      return BuildField("found", value, page, source->quote);
     // A rejected "Yes" is mostly right, with a quote from beside the clause.
-    const bool is_absent = is_rejected && is_optional && source->is_cited && value != true;
+    const bool is_absent =
+        verdict == Verdict::kRejected && is_optional && source->is_cited && value != true;
     json field = is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
     field["closest_passage"] = {{"page", page}, {"quote", source->quote}};
     return field;

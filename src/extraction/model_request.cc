@@ -4,6 +4,15 @@
 
 namespace seqsplit {
 
+void ModelAnswer::AppendChoice(const nlohmann::json& choice) {
+  const auto logprob = "/logprobs/content/0/logprob"_json_pointer;
+  if (text.empty() && choice.contains(logprob)) first_token_logprob = choice[logprob];
+  for (const auto& content : {"/message/content"_json_pointer, "/delta/content"_json_pointer}) {
+    if (choice.contains(content) && choice[content].is_string())
+      text += choice[content].get<std::string>();
+  }
+}
+
 ModelRequest BuildDocumentRequest(const DocumentView& document, std::string_view instruction,
                                   int max_answer_token_count) {
   ModelRequest parts = ModelRequest::array();

@@ -13,8 +13,16 @@ namespace seqsplit {
 // their given order.
 using ModelRequest = nlohmann::ordered_json;
 
-// Returns the text of the answer to `request`. Fails with kLimitExceeded if the prompt is too long.
-using AnswerGenerator = std::function<Result<std::string>(const ModelRequest& request)>;
+struct ModelAnswer {
+  std::string text;
+  double first_token_logprob = 0;  // Set if the request has "logprobs".
+
+  // Appends the text of `choice`, which is from a chat completion or from one of its chunks.
+  void AppendChoice(const nlohmann::json& choice);
+};
+
+// Fails with kLimitExceeded if the prompt of `request` is too long.
+using AnswerGenerator = std::function<Result<ModelAnswer>(const ModelRequest& request)>;
 
 struct DocumentView {
   std::string_view name;  // Can be empty.

@@ -207,6 +207,6 @@ def test_page_shows_each_status_of_a_cell_and_opens_its_quotation(page, staff_ke
     page.browser.execute_script(RENDER_SCRIPT, "The rent is 900.\fThe rent is 900.", results)
     assert page.get_texts(".cell .value") == ["<i>900</i>", "Yes"]
     assert page.get_texts(".cell .notice") == ["No passage confirms this. Check it."]
-    assert page.find(".cell.not_found").text == "Not found\nClosest passage"
+    assert page.find(".cell-not_found").text == "Not found\nClosest passage"
     page.find(".open-quote").click()
     page.wait_for_text(".document-text section:nth-child(2) .focused", "The rent is 900")

@@ -172,13 +172,13 @@ class ReviewRun {
   // Returns its result with "response_ids" and "is_truncated". A failure that is not the step's own
   // also ends the run.
   Awaitable<Result<json>> RunStep(const Step& step) {
-    std::vector<Result<std::string>> answers;
+    std::vector<Result<ModelAnswer>> answers;
     json details = {{"response_ids", json::array()}};
     while (true) {
       ModelRequest pending_request;
       size_t answer_index = 0;
       const AnswerGenerator replay_answer =
-          [&](const ModelRequest& request) -> Result<std::string> {
+          [&](const ModelRequest& request) -> Result<ModelAnswer> {
         if (answer_index < answers.size()) return answers[answer_index++];
         pending_request = request;
         return MakeError(ErrorCode::kCancelled, "the answer is pending");
@@ -191,8 +191,7 @@ class ReviewRun {
       const ApiResult<json> reply = co_await RequestCompletion(std::move(pending_request));
       if (reply) {
         const json& choice = reply->at("choices").at(0);
-        const json& content = choice.at("message").at("content");
-        answers.emplace_back(content.is_string() ? content.get<std::string>() : "");
+        answers.emplace_back()->AppendChoice(choice);
         details["response_ids"].push_back(reply->at("id"));
         details["is_truncated"] = choice.at("finish_reason") != "stop";
       } else if (reply.error().status == 413 || reply.error().code == "context_length_exceeded") {
@@ -245,7 +244,8 @@ class ReviewRun {
   Awaitable<void> GenerateText(std::string id, json fields, ModelRequest request) {
     if (results_.contains(id)) co_return;
     const Step generate_text = [&](const AnswerGenerator& generate_answer) -> Result<json> {
-      SEQSPLIT_ASSIGN_OR_RETURN(fields["text"], generate_answer(request));
+      SEQSPLIT_ASSIGN_OR_RETURN(const ModelAnswer answer, generate_answer(request));
+      fields["text"] = answer.text;
       return fields;
     };
     Result<json> result = co_await RunStep(generate_text);

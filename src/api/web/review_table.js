@@ -47,7 +47,7 @@ export class ReviewTable {
     if (!cell) return;
     if (result.type === "verdict") return this.#showVerdict(result);
     this.#finishedCellIds.add(result.id);
-    cell.content.parentElement.className = `cell ${result.status}`;
+    cell.content.parentElement.className = `cell cell-${result.status}`;
     cell.content.replaceChildren(...this.#renderCell(result));
   }
 
@@ -59,7 +59,7 @@ export class ReviewTable {
       const verdictControls = createElement("div", { className: "verdict small", hidden: !column.rule });
       this.#cells.set(id, { content, verdictControls });
       this.#showVerdict({ cell_id: id });
-      return createElement("td", { className: "cell pending" }, content, verdictControls);
+      return createElement("td", { className: "cell cell-pending" }, content, verdictControls);
     });
     return createElement("tr", {}, createElement("th", { scope: "row" }, name, ...notices), ...cells);
   }

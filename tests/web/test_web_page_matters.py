@@ -166,6 +166,20 @@ def test_list_of_10000_files_has_pages_and_a_filter(page, ana):
     assert page.get_texts(".file-name") == ["contract 4711.txt"]
 
 
+def test_selected_file_starts_a_review_that_the_matter_lists(page, ana):
+    for filename in ("a.txt", "b.txt"):
+        ana.upload_file(ana.matter_id, b"Rent is 5.", filename=filename)
+    open_page(page, ana, f"matter/{ana.matter_id}")
+    page.find("[aria-label='Select b.txt']").click()
+    page.find(".review-files").click()
+    page.find(".review-columns [name=question]").send_keys("Rent?")
+    assert page.get_texts(".review-documents label:has(:checked)") == ["b.txt"]
+    page.find(".review-name").send_keys("Rents")
+    page.find(".start-review").click()
+    page.find(".matter-link").click()
+    page.wait_for_text(".matter-reviews a", "Rents")
+
+
 def test_link_opens_a_shared_conversation_for_members_only(cluster, page, ana, lease_id):
     ben = LibraryUser(cluster, f"Ben {MARKUP}")
     open_page(page, ana, f"matter/{ana.matter_id}/members")

@@ -134,7 +134,7 @@ async function showView() {
   for (const other of ["chat", ...views]) {
     getElement(`${other}-view`).hidden = other !== view;
   }
-  for (const link of getElement("view-links").querySelectorAll("a")) {
+  for (const link of getElement("sidebar").querySelectorAll(".view-links a")) {
     link.classList.toggle("current", link.hash === `#${matterId ? "matters" : view}`);
   }
   viewController.abort();

@@ -7,11 +7,13 @@ import { createSelect, createTable, createTextInput, reportFailure } from "./dom
 import { openFileViewer } from "./file_viewer.js";
 import { formatByteCount, formatCount, formatDateTime, formatQuantity } from "./format.js";
 import { deleteFile, formatMatterHash, formatMatterPath, getFilePath, listItems, sortByName } from "./matter_api.js";
+import { formatReviewHash } from "./review_api.js";
 import { getUploadQueue } from "./upload_queue.js";
 import { createUploadZone } from "./upload_zone.js";
 
 const ROWS_PER_PAGE = 100;
 const MAX_QUESTION_FILE_COUNT = 8; // The API's limit for one request.
+const MAX_REVIEW_FILE_COUNT = 1000;
 const INCOMPLETE_LIST_REFRESH_DELAY_MS = 5000;
 const RENDER_DELAY_MS = 300; // Batches the changes of many uploads or deletions.
 
@@ -127,7 +129,7 @@ class FileList {
     // IDs sort by time, so a comparison starts from the file that was added first.
     const files = [...this.#selectedIds].sort().flatMap((id) => this.#files.get(id) ?? []);
     const ids = files.map(({ id }) => id);
-    const hint = "Select files to ask about their whole text, or to compare them.";
+    const hint = "Select files to ask about their whole text, review them in a table or compare them.";
     const summary = files.length > 0 ? `${formatQuantity(files.length, "file")} selected` : hint;
     this.#actions.replaceChildren(createElement("span", { className: "muted" }, summary));
     if (files.length === 0) return;
@@ -138,6 +140,8 @@ class FileList {
       this.#actions.append(Object.assign(button, { disabled: Boolean(button.title) }));
     };
     addAction("Ask", formatMatterHash(this.matter.id, "ask", ...ids), "ask-files", MAX_QUESTION_FILE_COUNT);
+    const reviewHash = [formatReviewHash({ id: "new", matterId: this.matter.id }), ...ids].join("/");
+    addAction("Review", reviewHash, "review-files", MAX_REVIEW_FILE_COUNT);
     addAction(files.length === 1 ? "Check" : "Compare", `#compare/${ids.join("/")}`, "compare-files", 2);
     const confirmDeletion = () => reportFailure(this.notices, () => this.#confirmDeletion(files));
     if (this.matter.role === "edit") this.#actions.append(createButton("Delete", confirmDeletion, "delete-files"));

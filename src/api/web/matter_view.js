@@ -1,14 +1,15 @@
 // One matter: its heading, and the tab that the URL's fragment selects.
 
 import { createElement, createIncompleteListNotices, createLink, createNotice, createNoticeArea } from "./dom.js";
-import { createTextInput, createUnreachedNotices, reportFailure } from "./dom.js";
+import { createRow, createTable, createTextInput, createUnreachedNotices, reportFailure } from "./dom.js";
 import { formatDate } from "./format.js";
 import { HistoryList, confirmConversationDeletion, deleteConversation, listRecords } from "./history.js";
-import { RecordClient, formatMatterHash, formatMatterPath, getMatterName, listPeople, readMatter } from "./matter_api.js";
+import { RecordClient, formatMatterHash, formatMatterPath, getMatterName, listItems, listPeople, readMatter } from "./matter_api.js";
 import { createFilesTab } from "./matter_files.js";
 import { createMembersTab } from "./matter_members.js";
 import { createSearchPanel } from "./matter_search.js";
 import { createSettingsTab } from "./matter_settings.js";
+import { formatReviewHash } from "./review_api.js";
 
 function createSearchTab({ client, matter }) {
   return [createSearchPanel(client, formatMatterPath(matter.id, "search"), "Search the text of this matter's files", [])];
@@ -43,11 +44,25 @@ async function createConversationsTab({ client, matter, notices, signal }) {
   return [toolbar, listNotices, elements.list];
 }
 
+async function createReviewsTab({ client, matter: { id: matterId }, signal }) {
+  const { items, isComplete } = await listItems(client, "/v1/reviews", signal);
+  const rows = items
+    .filter((review) => review.matter_id === matterId)
+    .map(({ id, name, updated_unix_ms: time }) => createRow([createLink(name, formatReviewHash({ id, matterId })), formatDate(time)]));
+  const link = createLink("New table", formatReviewHash({ id: "new", matterId }), "button primary");
+  return [
+    createElement("div", { className: "toolbar muted" }, link, "Ask each of the matter's files the same questions."),
+    ...createIncompleteListNotices(isComplete, "This list may lack reviews."),
+    createElement("div", { className: "matter-reviews card", hidden: rows.length === 0 }, createTable(["Review", "Changed"], rows)),
+  ];
+}
+
 // Each function receives {client, account, matter, notices, signal, reloadView}, and returns elements.
 const TABS = new Map([
   ["files", ["Files", createFilesTab]],
   ["search", ["Search", createSearchTab]],
   ["conversations", ["Conversations", createConversationsTab]],
+  ["reviews", ["Reviews", createReviewsTab]],
   ["members", ["Members", createMembersTab]],
   ["settings", ["Settings", createSettingsTab]],
 ]);

@@ -11,9 +11,9 @@ export class ReviewEditor {
   #checklists = [];
   #documentChoices = []; // Each is {checkbox, document}, with an item of the request's `documents`.
 
-  /** `review` is absent for a new table. `onClose` receives the URL fragment of a stored one. */
-  constructor({ client, runAction, review, matterId, onClose }) {
-    Object.assign(this, { client, review, matterId, onClose });
+  /** `review` is absent for a new table, which starts with `fileIds`, or else all files. `onClose` receives the URL fragment of a stored one. */
+  constructor({ client, runAction, review, matterId, fileIds = [], onClose }) {
+    Object.assign(this, { client, review, matterId, fileIds, onClose });
     this.form = cloneTemplate("review-editor-template");
     this.find = (selector) => this.form.querySelector(selector);
     this.attachments = new Attachments(this.form, client, () => {});
@@ -34,6 +34,7 @@ export class ReviewEditor {
     this.find(".add-column").onclick = () => this.#addColumn({}).querySelector("input").focus();
     this.find(".review-matter").onchange = ({ target }) => {
       this.matterId = target.value;
+      this.fileIds = [];
       runAction(() => this.#showDocuments());
     };
     this.find(".checklist-choice").onchange = () => this.#applyChecklist();
@@ -73,12 +74,13 @@ export class ReviewEditor {
       const checkbox = createElement("input", { type: "checkbox", checked });
       return { checkbox, document, label: createElement("label", { className: "checkbox" }, checkbox, name) };
     };
+    const isChosen = (id) => !this.review && (this.fileIds.length === 0 || this.fileIds.includes(id));
     this.#documentChoices = [
       ...rows.map(({ id, name }) => createChoice(name, { id }, true)),
       ...files
         .filter(({ id }) => !rows.some((row) => row.file_id === id))
         .sort((left, right) => left.filename.localeCompare(right.filename))
-        .map(({ id, filename }) => createChoice(filename, { file_id: id }, !this.review)),
+        .map(({ id, filename }) => createChoice(filename, { file_id: id }, isChosen(id))),
     ];
     this.find(".review-documents").replaceChildren(...this.#documentChoices.map(({ label }) => label));
   }

@@ -1,10 +1,10 @@
 // The view of reviews: their list, and one review while it runs. The fragment is #reviews[/ID[/MATTER]],
-// where the ID "new" opens the editor.
+// where the ID "new" opens the editor, with any file IDs after MATTER selected.
 
 import { createButton, createElement, createIncompleteListNotices, createNotice } from "./dom.js";
-import { createRow, createTable, getElement } from "./dom.js";
+import { createLink, createRow, createTable, getElement } from "./dom.js";
 import { formatDate } from "./format.js";
-import { listItems, readMatter } from "./matter_api.js";
+import { formatMatterHash, getMatterName, listItems, readMatter } from "./matter_api.js";
 import { formatReviewHash, formatReviewPath } from "./review_api.js";
 import { ReviewEditor } from "./review_editor.js";
 import { SectionedAnswer } from "./review_sections.js";
@@ -78,6 +78,7 @@ async function showReview(content, client, runAction, { id, matterId }, viewSign
   if (review.columns && canEdit) toolbar.append(createButton("Edit", () => runAction(editTable), "edit-table"));
   const audience = matter ? `Members of ${matter.name} see this review.` : "Only you see this review.";
   content.replaceChildren(
+    matter ? createLink(`‹ ${getMatterName(matter)}`, formatMatterHash(matterId, "reviews"), "matter-link small") : "",
     createElement("h1", {}, review.name),
     createElement("p", { className: "muted" }, `${audience} It runs while it is open, and is kept until it is deleted.`),
     toolbar,
@@ -104,6 +105,7 @@ export function showReviews(client, id, matterId, signal) {
     if (!id) return showList(content, client, runAction);
     if (id !== "new") return showReview(content, client, runAction, { id, matterId }, signal);
     const onClose = (hash = "#reviews") => (location.hash = hash);
-    return new ReviewEditor({ client, runAction, matterId, onClose }).showIn(content);
+    const fileIds = location.hash.split("/").slice(3);
+    return new ReviewEditor({ client, runAction, matterId, fileIds, onClose }).showIn(content);
   });
 }

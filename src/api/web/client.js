@@ -149,8 +149,8 @@ export class ClusterClient {
   /** For requests that are safe to repeat. `body` is a FormData, or a value to send as JSON. */
   requestJson(method, path, body, signal, headers) {
     const run = async (attempt) => (await attempt.send(method, path, body, headers)).json();
-    // A search reads every conversation, and so can reach the rate limit, as can many files.
-    const onBusy = ["GET", "DELETE"].includes(method) || body instanceof FormData ? () => {} : undefined;
+    // A search reads every conversation, and so can reach the rate limit, as can many uploads.
+    const onBusy = method === "GET" || body instanceof FormData ? () => {} : undefined;
     return this.#runWithFailover(run, { signal, onBusy });
   }
 

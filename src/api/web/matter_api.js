@@ -1,5 +1,7 @@
 // The library's routes, and the URL fragments of the page's views of a matter.
 
+import { waitForDelay } from "./client.js";
+
 const MAX_LIST_LIMIT = 10000;
 
 export const formatMatterPath = (matterId, ...parts) =>
@@ -50,8 +52,14 @@ export async function deleteFile(client, matterId, fileId) {
   try {
     await client.requestJson("DELETE", formatMatterPath(matterId, "files", fileId));
   } catch (error) {
-    if (error.code !== "not_found") throw error;
-    await readMatter(client, matterId); // A former member gets the same error.
+    if (error.isBusy) {
+      await waitForDelay(error.retryAfterMs);
+      await deleteFile(client, matterId, fileId);
+    } else if (error.code === "not_found") {
+      await readMatter(client, matterId); // A former member gets the same error.
+    } else {
+      throw error;
+    }
   }
 }
 

@@ -141,6 +141,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A million records: a packed index, and repair in batches](million-records.md)
 - [Bounded disk use: short retention, token blocks and surplus copies](bounded-disk-use.md)
 - [Removing a node that knows the cluster secret](removing-a-node.md)
+- [Files as records](files-as-records.md)
 - [Backing up a running cluster](online-backup.md)
 - [Restoring into a new cluster, and merging survivors](restore-and-merge.md)
 - [Upgrading without a stop](rolling-upgrades.md)

@@ -107,7 +107,8 @@ Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std:
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       const SharedQuota::Permit permit,
       co_await context.services.conversion_quota.AcquirePermit(context.principal.id, 1, deadline));
-  ApiResult<ConvertedFile> converted = co_await ConvertFile(context, bytes);
+  ApiResult<ConvertedFile> converted =
+      co_await ConvertFile(context, bytes, ConversionMode::kBackground);
   if (converted) {
     file.token_count = converted->token_count;
     co_return std::move(converted->document);

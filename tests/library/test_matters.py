@@ -49,7 +49,7 @@ def test_matter_does_not_exist_for_an_admin_a_stranger_or_a_removed_member(clust
         for pattern, operations in user.openapi["paths"].items():
             if not pattern.startswith(("/v1/vector_stores/{id}", "/v1/files/{id}")):
                 continue
-            child_id = user.id if "members" in pattern else file
+            child_id = user.id if "members" in pattern else 1 if "pages" in pattern else file
             path = pattern.format(id=matter if "vector" in pattern else file, child_id=child_id)
             bodies = {"put": {"role": "edit"}, "post": {"query": "a"} if "search" in path else {}}
             calls += [(method.upper(), path, bodies.get(method), None) for method in operations]

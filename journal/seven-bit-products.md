@@ -100,5 +100,4 @@ The real 8B model in 32 slices, against exact attention at 8 bits. The two steps
 The six texts start with the CUAD contracts of Bicycle Therapeutics, Corio, Impco, On2, Remark and Vertex Energy (operations); that of WPP continues the last.
 Eight were planned, and the count was cut to six for time before any result was known. A text of 13,312 tokens took 17 CPU-minutes.
 
-`retrieval-70-7bit`, `rows-3-7bit` and the selection steps' `seven_bit_score` were not measured, so selected passages keep 8 bits. The prototype's 98.0% at 1,500 tokens
-suggests that they pass. Measure them up to at least 3,328 tokens: a conversation that leaves a step's lengths is computed again.
+[Selected passages](seven-bit-passages.md) were measured later.

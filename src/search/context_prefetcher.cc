@@ -29,6 +29,7 @@ constexpr size_t kPromptVersionBytes = 8;
 
 ContextPrefetcher::ContextPrefetcher(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
+      change_listener_(dependencies_.library.WatchChanges([this] { has_library_changed_ = true; })),
       thread_(std::bind_front(&ContextPrefetcher::RunUpdates, this)) {}
 
 void ContextPrefetcher::SetNodeState(NodeState state) {
@@ -56,8 +57,12 @@ Result<bool> ContextPrefetcher::UpdateContexts(const std::stop_token& stop_token
                             client.RunCall<StoredContextsListed>(SelectStoredContextsCall{}));
   if (listed.is_writing) return true;
   if (dependencies_.limit_bytes == 0 && listed.contexts.empty()) return false;
-  bool is_complete = true;
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto documents, ListDocuments(*state, is_complete));
+  if (has_library_changed_.exchange(false) || !share_.is_complete ||
+      share_.storage_nodes != state->storage_nodes) {
+    share_ = {};
+    SEQSPLIT_ASSIGN_OR_RETURN(share_, ListDocuments(*state));
+  }
+  const auto& [storage_nodes, documents, is_complete] = share_;
   SEQSPLIT_ASSIGN_OR_RETURN(const ChatOptions options, UpdatePromptVersion());
 
   const double max_bytes_per_token =
@@ -102,11 +107,11 @@ Result<bool> ContextPrefetcher::UpdateContexts(const std::stop_token& stop_token
   return true;
 }
 
-Result<std::vector<ContextPrefetcher::Document>> ContextPrefetcher::ListDocuments(
-    const NodeState& state, bool& is_complete) {
+Result<ContextPrefetcher::Share> ContextPrefetcher::ListDocuments(const NodeState& state) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto matters, dependencies_.library.ListAllMatters());
   const size_t max_token_count = dependencies_.model.config.shape.max_position_count;
   std::vector<Document> documents;
+  bool is_complete = true;
   for (const Matter& matter : matters) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, dependencies_.library.ListFiles(matter.id));
     is_complete = is_complete && table->is_complete;
@@ -123,7 +128,7 @@ Result<std::vector<ContextPrefetcher::Document>> ContextPrefetcher::ListDocument
   std::ranges::stable_sort(documents, std::greater(), [](const Document& document) {
     return std::pair(document.matter_activity_day, document.file->created_unix_ms);
   });
-  return documents;
+  return Share{state.storage_nodes, std::move(documents), is_complete};
 }
 
 Result<ChatOptions> ContextPrefetcher::UpdatePromptVersion() {

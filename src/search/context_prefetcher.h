@@ -53,6 +53,13 @@ class ContextPrefetcher {
     int64_t matter_activity_day = 0;
   };
 
+  // This node's share of the documents.
+  struct Share {
+    std::vector<std::string> storage_nodes;
+    std::vector<Document> documents;  // In order of priority.
+    bool is_complete = false;
+  };
+
   struct Attempt {
     Clock::time_point retry_time;
     Clock::duration retry_interval{0};
@@ -61,8 +68,7 @@ class ContextPrefetcher {
   void RunUpdates(const std::stop_token& stop_token);
   // Returns whether more work is due at once.
   Result<bool> UpdateContexts(const std::stop_token& stop_token);
-  // Returns this node's share, in order of priority.
-  Result<std::vector<Document>> ListDocuments(const NodeState& state, bool& is_complete);
+  Result<Share> ListDocuments(const NodeState& state);
   // Returns the options that a request has now, and sets `prompt_version_`.
   Result<ChatOptions> UpdatePromptVersion();
   int64_t ComputeLimitBytes(const StoredContextsListed& listed) const;
@@ -73,7 +79,10 @@ class ContextPrefetcher {
   std::atomic<std::shared_ptr<const NodeState>> state_{std::make_shared<const NodeState>()};
   std::atomic<size_t> document_count_ = 0;
   std::atomic<size_t> stored_count_ = 0;
-  // Only `thread_` uses these two.
+  std::atomic<bool> has_library_changed_ = false;
+  std::shared_ptr<void> change_listener_;
+  // Only `thread_` uses these three.
+  Share share_;
   std::string prompt_version_;  // A hash of all that a context depends on, besides its file.
   std::map<std::string, Attempt> attempts_;  // By key.
   std::jthread thread_;

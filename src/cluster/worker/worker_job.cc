@@ -102,7 +102,7 @@ void WorkerJob::StartTasks() {
                   .priority = priority_,
                   .is_urgent = task.placed.is_urgent()});
   }
-  for (const SessionSpans::Span& span : session_.spans) cache_.MarkAsWholeContext(*span.pin);
+  for (const SessionSpans::Span& span : session_.spans) MarkAsWholeContext(*span.pin);
   if (HasSession()) KeepSessionFiles();
   ImportChunks();
 }
@@ -208,7 +208,7 @@ void WorkerJob::HandleChunk(ChunkProduced event) {
         std::ranges::any_of(session_.spans, is_same_span))
       return;
     session_.AddSpan(PinOutput(event.span));
-    cache_.MarkAsWholeContext(*outputs_.at(event.span));
+    MarkAsWholeContext(*outputs_.at(event.span));
   }
   exchange_.AddChunk(outputs_.at(event.span)->name, event.layer, std::move(event.bytes));
 }

@@ -138,6 +138,7 @@ class WorkerJob {
   bool IsMemoryContended() const;
   void KeepSessionFiles();
   void StoreContextIfRequested();
+  void MarkAsWholeContext(const CachedSpan& span);
   void RestoreMissingSpan();
   MemoryRole GetPrefillRole() const;
   MemoryRole GetSessionSpanRole(int span_index) const;

@@ -105,6 +105,11 @@ void WorkerJob::StoreContextIfRequested() {
   files_.StoreContext(key, std::move(handles));
 }
 
+// A stored context has its files, so it must not displace a conversation's context from memory.
+void WorkerJob::MarkAsWholeContext(const CachedSpan& span) {
+  if (FindStoredContextKey(header_->context_tags()).empty()) cache_.MarkAsWholeContext(span);
+}
+
 void WorkerJob::KeepSessionFiles() {
   session_.is_saved |= !session_.is_temporary && IsMemoryContended();
   // The decision is repeated only when the answer has grown by an eighth.

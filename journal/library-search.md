@@ -45,3 +45,9 @@ Token matches carry the ranking of sentences, and were expected to here. They ad
 With 64 candidates, paraphrases among the first 8 rose from 8 to 10 and nothing else moved, for twice the time.
 
 The first stage is the limit for paraphrases: only 9 of 27 have their evidence among its 32. So a search of up to 160 passages embeds them all.
+
+## Latency
+
+The first version took a median of 450 ms with 10,000 contracts, and 764 ms at the 95th percentile. The encoder was expected to dominate, but a search by words alone took 295 and 508 ms: a CUAD question has many common terms,
+and SQLite's virtual machine returns each posting. Four threads over the shards cut the first stage from 231 to 87 ms, and from 435 to 153 ms, in alternating calls with equal results.
+Decoding the posting lists without SQL, or skipping the commonest terms, is not tried.

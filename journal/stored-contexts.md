@@ -22,3 +22,9 @@ Cached spans last an hour, and span files served only resumed answers.
 Granite 3.3 prints today's date in the first block, so midnight voids every context. Keeping the date of the filing would mislead each question about a deadline.
 Moving the date behind the document changes the prompt that the model was trained and calibrated with, and was not measured. So the date is a part of the context's key, and the nodes read their documents again each night.
 That costs a node at most its disk limit in writes each day.
+
+## The first question after a restart
+
+It took 2.3 to 2.9 s on two nodes, against 1.1 to 1.6 s for the next. The gateway's routing probe and embeddings were suspected, but `scope: "whole"` skips them and still took 2.3 to 2.7 s.
+The log had the cause. The planner counts a listed file as a span in memory, and a node reads a whole file before it passes on the first layer. So after 0.7 s the gateway took the holder for late, and planned again without it.
+Reading layer by layer would overlap the read with the computation, and is not built.

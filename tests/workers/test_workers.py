@@ -157,7 +157,7 @@ def test_prompt_that_needs_an_absent_worker_can_be_retried(small_cluster):
     node = cluster.nodes[0]
     restricted_key = create_key(cluster, "Ada")
     cluster.run_command("workers", "restrict", restricted_key["id"])
-    node.complete_chat(LONG_PROMPT)
+    time.sleep(1)  # A scheduler samples its view every 200 ms.
     laptop.stop()
     wait_until(lambda: not any(list_usable_workers(member) for member in cluster.nodes))
     body = build_chat_body("unseen " + LONG_PROMPT)

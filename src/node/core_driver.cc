@@ -60,8 +60,9 @@ CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
 }
 
 void CoreDriver::ApplyInput(CoreInput input) {
+  const bool is_executor_event = std::holds_alternative<ExecutorEvent>(input);
   Outbox outbox = core_.HandleInput(std::move(input), ReadBootClock(), ReadWallClockMs());
-  if (std::holds_alternative<ExecutorEvent>(input)) executor_.ReleaseEvent();
+  if (is_executor_event) executor_.ReleaseEvent();
   if (core_.GetMembership().GetMemberListHash() != member_list_hash_ ||
       core_.GetRegistryRevision() != registry_revision_ || core_.HasLease() != trust_.has_lease) {
     SynchronizeMembers();

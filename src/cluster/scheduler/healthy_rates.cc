@@ -34,6 +34,7 @@ void HealthyRates::RecordView(const ClusterView& view, Instant now) {
       continue;
     }
     Sample& sample = samples_.try_emplace(id, Sample{node}).first->second;
+    sample.node.memory_budget_bytes = node.memory_budget_bytes;  // A restart can change it.
     if (IsImpaired(node, sample.node)) continue;
     sample.time = now;
     for (const auto rate : kRates) sample.node.*rate = std::max(sample.node.*rate, node.*rate);

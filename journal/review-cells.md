@@ -38,3 +38,29 @@ It was stopped after 11 contracts of 8,000 to 10,600 tokens. 53 of 77 cells matc
 | In a long text it quoted the sentence beside the clause, so a right value was rejected as absent | The best passages are repeated before the question | On three contracts, three more right quotes and two fewer, of 21. That proves nothing; the [earlier measurements](../docs/internals/passage-ranking.md#measurements) of passages decided. A row takes about 145 s instead of 85 |
 | The same | A lossless plan | Still the neighbouring sentence in two of three such cells. Not used |
 | A rejected "Yes" was right in 4 of 4 cases | It is marked instead of dropped. Every rejected quote is shown as the closest passage | 4 of 77 cells |
+
+## The check's probability
+
+The first run and the development contracts left 18 accepted periods, of which 6 were labelled absent.
+
+| Check | Wrong ones caught | Right ones lost |
+|---|---|---|
+| A stricter wording | 2 of 6 | 0 of 12, but one at a probability of 0.55 |
+| A choice between unrelated, similar and exact | 2 | 0 |
+| **The same wording, with a mark if "Yes" has under 0.98** | 3 | 0; the lowest had 0.993 |
+
+The other three confuse a notice of non-renewal with one to terminate without cause, and the model is sure of them.
+
+## The second held-out run
+
+It was planned for 30 other contracts, shortest first, and stopped after 11 for lack of time. The first five were seen before the threshold was chosen, but not used for it.
+[The result](../docs/reviews.md#measurements) misses both goals, 90% right and under 5% of absent clauses with an unmarked value. The share of right cells did not measurably rise from the first run.
+The threshold alone reduced the unmarked values from 8 to 3 of 27, and marked three right dates.
+
+| Field | Right of 11 |
+|---|---|
+| Governing law; renewal term; insurance | 11 each |
+| Date; notice without cause; assignment | 8 each |
+| Notice of non-renewal | 5 |
+
+Not tried: reading only selected passages, which scores higher than the whole contract on other questions, and a second attempt after a rejected quote.

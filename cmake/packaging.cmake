@@ -27,6 +27,8 @@ install(FILES packaging/seqsplit.service packaging/seqsplit-backup.service
 install(FILES CHANGELOG.md packaging/copyright DESTINATION share/doc/seqsplit COMPONENT program)
 install(FILES /usr/share/doc/libjs-marked/copyright DESTINATION share/doc/seqsplit
         RENAME marked-copyright COMPONENT program)
+install(FILES /usr/share/doc/libdtl-dev/copyright DESTINATION share/doc/seqsplit
+        RENAME dtl-copyright COMPONENT program)
 install(FILES LICENSE DESTINATION share/doc/seqsplit COMPONENT libraries EXCLUDE_FROM_ALL)
 seqsplit_install_compressed(changelog share/doc/seqsplit)
 foreach(program IN LISTS installed_programs)

@@ -5,7 +5,7 @@ seqsplit_add_module(api WITH_SUBDIRECTORIES
                             seqsplit_directory seqsplit_http_client seqsplit_library seqsplit_search
                             Boost::headers nlohmann_json::nlohmann_json
                             OpenSSL::SSL prometheus-cpp::core spdlog::spdlog)
-target_link_libraries(seqsplit_api PUBLIC seqsplit_exports seqsplit_reviews)
+target_link_libraries(seqsplit_api PUBLIC seqsplit_comparison seqsplit_exports seqsplit_reviews)
 # g++ 12 reports a false positive for the frame allocator of Asio's coroutines.
 target_compile_options(seqsplit_api PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-mismatched-new-delete>)
 

@@ -12,6 +12,7 @@
 #include "cli/ask_arguments.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/document_file.h"
 #include "cli/failover_client.h"
 #include "cli/sectioned_answer.h"
 #include "documents/document.h"
@@ -54,24 +55,6 @@ json BuildRequestBody(const AskOptions& options, json parts) {
   return body;
 }
 
-Result<std::string> ReadDocument(const std::filesystem::path& path, ConversionOptions conversion) {
-  conversion.report_progress = [&](const OcrProgress& progress) {
-    fmt::print(stderr, "seqsplit: {}: read {} of {} pages\n", path.string(),
-               progress.completed_page_count, progress.page_count);
-  };
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(path));
-  Result<Document> document = ConvertDocument(bytes, conversion);
-  if (!document) {
-    const Error& error = document.error();
-    return MakeError(error.code, "{}: {}{}", path.string(), error.message,
-                     error.code == ErrorCode::kInvalidArgument ? " The option is --encoding." : "");
-  }
-  for (const std::string& warning : document->warnings) {
-    fmt::print(stderr, "seqsplit: {}: {}\n", path.string(), warning);
-  }
-  return std::move(document->text);
-}
-
 // Sets each `first_line_index`, and returns a content part for each document. Of several, each is
 // under its name. With "is_file", no line of a document starts another.
 json BuildDocumentParts(std::span<PromptDocument> documents) {
@@ -110,10 +93,11 @@ Status AskQuestion(const AskOptions& options) {
                            .retry_timeout = std::chrono::seconds(options.retry_timeout_s)};
   std::vector<PromptDocument> documents;
   for (const std::filesystem::path& path : options.arguments.document_paths) {
-    SEQSPLIT_ASSIGN_OR_RETURN(std::string text, ReadDocument(path, options.conversion));
+    SEQSPLIT_ASSIGN_OR_RETURN(Document document, ReadDocumentFile(path, options.conversion));
     const bool shares_name = std::ranges::count(options.arguments.document_paths, path.filename(),
                                                 &std::filesystem::path::filename) > 1;
-    documents.push_back({.name = shares_name ? path : path.filename(), .text = std::move(text)});
+    documents.push_back(
+        {.name = shares_name ? path : path.filename(), .text = std::move(document.text)});
   }
   SEQSPLIT_ASSIGN_OR_RETURN(failover.node_urls,
                             ListFailoverUrls(endpoints, failover.retry_timeout));

@@ -1,8 +1,6 @@
 #include "selection/section_index.h"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
 #include <set>
 #include <span>
 
@@ -14,8 +12,6 @@
 namespace seqsplit {
 namespace {
 
-// It bounds the memory for the parents of a label.
-constexpr size_t kMaxLabelByteCount = 40;
 constexpr size_t kMaxLineByteCount = 200;
 
 std::string_view GetRestOfLine(std::string_view document, const char* begin) {
@@ -46,15 +42,6 @@ bool StartsParagraph(std::string_view document, std::string_view number) {
   return kEnd.OccursIn(document.substr(offset - byte_count, byte_count));
 }
 
-bool HasSibling(const std::string& label, const std::set<std::string>& labels) {
-  const std::string parent = label.substr(0, label.rfind('.') + 1);
-  int index = 0;
-  std::from_chars(label.data() + parent.size(), label.data() + label.size(), index);
-  return index > 0 && std::ranges::any_of(std::array{index - 1, index + 1}, [&](int sibling) {
-           return labels.contains(parent + std::to_string(sibling));
-         });
-}
-
 // Returns the numbers at the starts of lines that are sections, not addresses, dates or quantities.
 std::vector<SectionReference> ListSectionNumbers(std::string_view document) {
   std::vector<SectionReference> numbers = ListLineNumbers(document);
@@ -75,7 +62,7 @@ std::vector<SectionReference> ListSectionNumbers(std::string_view document) {
 
 }  // namespace
 
-SectionIndex::SectionIndex(std::string_view document) {
+std::vector<SectionReference> ListSectionHeadings(std::string_view document) {
   const std::vector<SectionReference> numbers = ListSectionNumbers(document);
   std::set<const char*> rejected_offsets;
   for (const auto& number : ListLineNumbers(document)) rejected_offsets.insert(number.text.begin());
@@ -92,25 +79,23 @@ SectionIndex::SectionIndex(std::string_view document) {
   for (const auto& [label, text] : numbers) {
     evidence.push_back({label, GetRestOfLine(document, text.begin())});
   }
+  return evidence;
+}
+
+SectionIndex::SectionIndex(std::string_view document) {
+  std::vector<SectionReference> evidence = ListSectionHeadings(document);
   std::ranges::move(ListSectionReferences(document), std::back_inserter(evidence));
   std::ranges::stable_partition(evidence, [&](const SectionReference& reference) {
     return !IsInTableOfContents(document, reference.text);
   });
-  for (const auto& [label, text] : evidence) AddSection(label, text);
+  for (const auto& [label, text] : evidence) {
+    for (const std::string& key : ListLabelAndParents(label)) sections_.emplace(key, text);
+  }
 }
 
 std::string_view SectionIndex::FindSection(const std::string& label) const {
   const auto section = sections_.find(label);
   return section == sections_.end() ? std::string_view() : section->second;
-}
-
-void SectionIndex::AddSection(std::string label, std::string_view evidence) {
-  if (label.size() > kMaxLabelByteCount) return;
-  sections_.emplace(label, evidence);
-  for (size_t offset; (offset = label.rfind('.')) != std::string::npos;) {
-    label.resize(offset);
-    sections_.emplace(label, evidence);
-  }
 }
 
 }  // namespace seqsplit

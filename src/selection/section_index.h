@@ -3,8 +3,14 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "selection/section_labels.h"
 
 namespace seqsplit {
+
+// Returns each heading's label with the sentence or the line that has it, or once with each.
+std::vector<SectionReference> ListSectionHeadings(std::string_view document);
 
 // The sections and attachments of one document, as views of it.
 class SectionIndex {
@@ -16,8 +22,6 @@ class SectionIndex {
   std::string_view FindSection(const std::string& label) const;
 
  private:
-  void AddSection(std::string label, std::string_view evidence);
-
   std::map<std::string, std::string_view> sections_;
 };
 

@@ -1,6 +1,7 @@
 #include "selection/section_labels.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
 #include <ranges>
@@ -131,6 +132,23 @@ std::vector<SectionReference> ListBareSectionNumbers(std::string_view text) {
 }
 
 bool IsAttachmentLabel(std::string_view label) { return label.contains(' '); }
+
+std::vector<std::string> ListLabelAndParents(const std::string& label) {
+  constexpr size_t kMaxLabelByteCount = 40;  // It bounds the memory for the parents.
+  std::vector<std::string> labels;
+  for (size_t size = label.size(); size <= kMaxLabelByteCount; size = labels.back().rfind('.'))
+    labels.push_back(label.substr(0, size));
+  return labels;
+}
+
+bool HasSibling(const std::string& label, const std::set<std::string>& labels) {
+  const std::string parent = label.substr(0, label.rfind('.') + 1);
+  int index = 0;
+  std::from_chars(label.data() + parent.size(), label.data() + label.size(), index);
+  return index > 0 && std::ranges::any_of(std::array{index - 1, index + 1}, [&](int sibling) {
+           return labels.contains(parent + std::to_string(sibling));
+         });
+}
 
 bool IsNextSubsection(std::string_view label, std::string_view next_label) {
   const std::vector<int> next_components = ParseLabelComponents(next_label);

@@ -38,6 +38,12 @@ std::vector<SectionReference> ListLineNumbers(std::string_view text);
 
 bool IsAttachmentLabel(std::string_view label);
 
+// Returns "4.2" and "4" for "4.2", and nothing for a label of over 40 bytes.
+std::vector<std::string> ListLabelAndParents(const std::string& label);
+
+// Returns whether `labels` has the number before or after `label`, as "4.1" or "4.3" for "4.2".
+bool HasSibling(const std::string& label, const std::set<std::string>& labels);
+
 // Returns whether `next_label` is a subsection that can directly follow `label`, as "4.2.1", "4.3"
 // and "5.1" can follow "4.2". An empty `label` is the start of a document.
 bool IsNextSubsection(std::string_view label, std::string_view next_label);

@@ -5,20 +5,12 @@
 
 #include "kernels/portable_math.h"
 #include "selection/section_labels.h"
-#include "selection/text_pattern.h"
+#include "selection/term_definitions.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr int kMaxDefinitionSentenceCount = 5;
-
-// Groups 1 and 3 are a term, with and without quotation marks. Groups 2 and 4 are the verb or colon
-// that makes the following text its definition.
-constexpr char kDefinitionPattern[] =
-    R"re("\s*([A-Z][^"]{1,50}?)[,.]?\s*"(\s*(?:,[^,]{0,60},\s*|or\s+"[^"]+"\s*|as used [^"]{0,50}?)?)re"
-    R"re((?:shall |will )?(?:mean|ha(?:s|ve) the mean|refers? to|consist|include|is\b|:))?)re"
-    R"re(|(?:^|(?<=\. ))(?:\(\w+\) |[\d.]+ )?([A-Z][\w-]*(?: (?:of|in|and|[A-Z\d][\w-]*)){0,4}))re"
-    R"re((:| means\b| shall mean\b))re";
 
 }  // namespace
 
@@ -47,15 +39,12 @@ void SentenceLinks::IndexSections() {
 }
 
 void SentenceLinks::IndexTerms() {
-  static const TextPattern kDefinition(kDefinitionPattern);
   // A definition ends at the next heading or definition, so the sentences are read backwards.
   int end_index = static_cast<int>(sentences_.size());
   for (int index = end_index - 1; index >= 0; --index) {
     const SentenceRange range{index, std::min(end_index, index + kMaxDefinitionSentenceCount)};
-    for (const TextPattern::Match& match : kDefinition.FindAllMatches(sentences_[index].text)) {
-      const bool is_inline = match[2].empty() && match[4].empty();
-      std::vector<Definition>& definitions =
-          terms_[ListWords(match[match[1].empty() ? 3 : 1])].definitions;
+    for (const auto& [term, is_inline] : ListTermDefinitions(sentences_[index].text)) {
+      std::vector<Definition>& definitions = terms_[ListWords(term)].definitions;
       if (!definitions.empty() && definitions.back().range.begin == index) continue;
       definitions.push_back(is_inline ? Definition{{index, index + 1}, LinkKind::kInlineDefinition}
                                       : Definition{range});

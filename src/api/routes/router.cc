@@ -6,6 +6,7 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <typeinfo>
 
+#include "api/comparison/comparison_routes.h"
 #include "api/comparison/export_routes.h"
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
@@ -223,7 +224,7 @@ std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
         BuildDocumentRoutes(), BuildFileRoutes(), BuildMatterRoutes(), BuildMatterFileRoutes(),
         BuildMemberRoutes(), BuildSearchRoutes(), BuildEmbeddingRoutes(), BuildStatusRoutes(),
         BuildPageRoutes(), BuildMergeRoutes(), BuildBackupRoutes(), BuildExportRoutes(),
-        BuildReviewRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
+        BuildComparisonRoutes(), BuildReviewRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

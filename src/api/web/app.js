@@ -1,6 +1,7 @@
 // Sign-in, and the view that the URL's fragment selects.
 
 import { ClusterClient } from "./client.js";
+import { showComparison } from "./comparison_view.js";
 import { Conversation } from "./conversation.js";
 import { endSession, showCredentials } from "./credentials.js";
 import { runDashboard } from "./dashboard.js";
@@ -122,8 +123,8 @@ async function showView() {
   const [name, id, recordId, mode] = parts;
   const views = account.admin ? ["records", "dashboard", "keys"] : ["records"];
   if (account.directory_username) views.push("credentials");
-  views.push("matters");
   views.push("reviews");
+  views.push("matters", "compare");
   const view = views.includes(name) ? name : "chat";
   const isOpen = recordId && recordId === conversation?.lastRecordId;
   let opensConversation = view === "chat" && !isOpen;
@@ -139,6 +140,7 @@ async function showView() {
   }
   viewController.abort();
   const { signal } = (viewController = new AbortController());
+  if (view === "compare") showComparison(getElement("compare-view"), client, signal);
   if (view === "dashboard") runDashboard(client, signal);
   if (view === "keys") showKeys(client, account.person_id);
   if (view === "credentials") showCredentials(client, account);

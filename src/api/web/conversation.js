@@ -2,6 +2,7 @@
 
 import { Attachments, LENGTH_ERROR_CODES } from "./attachments.js";
 import { generateId, waitForDelay } from "./client.js";
+import { createComparisonOffers } from "./comparison_view.js";
 import { buildMessage, decodeMetadata, encodeMetadata, readTurns } from "./conversation_format.js";
 import { ConversationMatter } from "./conversation_matter.js";
 import { DocumentViewer } from "./document_viewer.js";
@@ -427,6 +428,7 @@ export class Conversation {
   #showDocuments() {
     const documents = [...listDocuments(this.#turns), ...this.attachments.listDocuments()];
     this.viewer.setDocuments(documents);
+    this.find(".comparison-offer").replaceChildren(...createComparisonOffers(documents));
     this.attachments.checkLength(documents);
     const openTable = () => this.#openReview(this.input.value.trim() || this.#turns.at(-1)?.question, true);
     this.find(".table-offer").replaceChildren(...createTableOffers(documents, this.#getSearchedMatterId(), openTable));

@@ -1,0 +1,187 @@
+#include "comparison/comparison.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <utility>
+
+#include "comparison/redline.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr size_t kMaxContextWordCount = 40;
+
+struct ChangedSegment {
+  AlignedSegment segment;
+  bool is_inside_move = false;
+};
+
+std::vector<ChangedSegment> ListChangedSegments(const Alignment& alignment) {
+  std::vector<ChangedSegment> result;
+  for (const AlignedSegment& segment : alignment.segments) {
+    if (segment.type == SegmentType::kUnchanged || segment.type == SegmentType::kMoveSource)
+      continue;
+    result.push_back({segment});
+    if (segment.type != SegmentType::kMoveDestination) continue;
+    for (const AlignedSegment& inner : alignment.move_segments[segment.move_index]) {
+      if (inner.type != SegmentType::kUnchanged) result.push_back({inner, true});
+    }
+  }
+  return result;
+}
+
+bool HasSeparator(WordSpan words, size_t index) {
+  return index < words.size() && words[index].separator != Separator::kNone;
+}
+
+void SetContext(WordSpan old_words, WordSpan new_words, const RangePair& range,
+                DocumentChange& change) {
+  const bool is_deletion = range.GetNewSize() == 0;
+  const WordSpan changed_words = is_deletion ? old_words : new_words;
+  const size_t changed_begin = is_deletion ? range.old_begin : range.new_begin;
+  const size_t changed_end = is_deletion ? range.old_end : range.new_end;
+  if (range.new_begin > 0 && !changed_words[changed_begin].starts_clause) {
+    size_t begin = range.new_begin - 1;
+    while (begin > 0 && !new_words[begin].starts_clause &&
+           range.new_begin - begin < kMaxContextWordCount)
+      --begin;
+    change.text_before = (new_words[begin].starts_clause ? "" : "… ") +
+                         JoinWords(new_words.subspan(begin, range.new_begin - begin)) +
+                         (HasSeparator(changed_words, changed_begin) ? " " : "");
+  }
+  if (range.new_end < new_words.size() && changed_end < changed_words.size() &&
+      !changed_words[changed_end].starts_clause) {
+    const auto is_clause_end = [&](size_t index) {
+      return index == new_words.size() || new_words[index].starts_clause;
+    };
+    size_t end = range.new_end + 1;
+    while (!is_clause_end(end) && end - range.new_end < kMaxContextWordCount) ++end;
+    change.text_after = (HasSeparator(changed_words, changed_end) ? " " : "") +
+                        JoinWords(new_words.subspan(range.new_end, end - range.new_end)) +
+                        (is_clause_end(end) ? "" : " …");
+  }
+}
+
+// An empty range lies between two words, and has the location of the first.
+TextLocation LocateRange(const ComparedDocument& document, size_t begin, size_t end) {
+  return document.GetLocation(begin == end && begin > 0 ? begin - 1 : begin);
+}
+
+ChangeType ClassifySegment(const AlignedSegment& segment) {
+  if (segment.type == SegmentType::kMoveDestination) return ChangeType::kMoved;
+  if (segment.type == SegmentType::kRenumbered) return ChangeType::kRenumbered;
+  if (segment.range.GetOldSize() == 0) return ChangeType::kInserted;
+  return segment.range.GetNewSize() == 0 ? ChangeType::kDeleted : ChangeType::kReplaced;
+}
+
+bool AreMostWordsEdited(const Alignment& alignment, size_t word_count) {
+  constexpr size_t kMinWordCount = 200;
+  size_t edited_word_count = 0;
+  for (const auto& [segment, is_inside_move] : ListChangedSegments(alignment)) {
+    if (segment.type == SegmentType::kEdited)
+      edited_word_count += segment.range.GetOldSize() + segment.range.GetNewSize();
+  }
+  return word_count >= kMinWordCount && 4 * edited_word_count > 3 * word_count;
+}
+
+}  // namespace
+
+void ComparisonReport::AddConversionWarnings(std::span<const std::string> old_warnings,
+                                             std::span<const std::string> new_warnings) {
+  for (const std::string& warning : old_warnings) warnings.push_back("Old version: " + warning);
+  for (const std::string& warning : new_warnings) warnings.push_back("New version: " + warning);
+}
+
+Comparison::Comparison(std::string_view old_text, std::string_view new_text)
+    : old_document_(old_text, keys_),
+      new_document_(new_text, keys_),
+      alignment_(AlignWords(old_document_.words, new_document_.words)) {
+  for (const auto& [name, has_markup] : {std::pair("old", old_document_.text != old_text),
+                                         std::pair("new", new_document_.text != new_text)}) {
+    if (!has_markup) continue;
+    warnings_.push_back(
+        fmt::format("The {} version has tracked changes or comments. It is compared with the "
+                    "changes accepted, and without the comments.",
+                    name));
+  }
+  if (AreMostWordsEdited(alignment_, old_document_.words.size() + new_document_.words.size()))
+    warnings_.emplace_back(
+        "Over three quarters of the words differ. The files may not be versions of one document.");
+  if (alignment_.is_coarse)
+    warnings_.emplace_back(
+        "The versions differ too much to align every word, so some changes include unchanged "
+        "text.");
+}
+
+Status Comparison::CheckChangeCount() const {
+  const size_t change_count = ListChangedSegments(alignment_).size();
+  if (change_count <= kMaxChangeCount) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "The versions have {} changes, and the limit is {}. Compare them in parts.",
+                   change_count, kMaxChangeCount);
+}
+
+Result<ComparisonReport> Comparison::BuildReport() const {
+  SEQSPLIT_RETURN_IF_ERROR(CheckChangeCount());
+  const WordSpan old_words = old_document_.words;
+  const WordSpan new_words = new_document_.words;
+  const std::vector<ChangedSegment> segments = ListChangedSegments(alignment_);
+  std::set<std::pair<uint32_t, uint32_t>> renumbered_keys;
+  for (const auto& [segment, is_inside_move] : segments) {
+    if (segment.type == SegmentType::kRenumbered)
+      renumbered_keys.emplace(old_words[segment.range.old_begin].key,
+                              new_words[segment.range.new_begin].key);
+  }
+  ComparisonReport report{.warnings = warnings_};
+  for (const auto& [segment, is_inside_move] : segments) {
+    if (is_inside_move && segment.type == SegmentType::kRenumbered) continue;
+    const RangePair& range = segment.range;
+    const WordSpan removed = old_words.subspan(range.old_begin, range.GetOldSize());
+    const WordSpan added = new_words.subspan(range.new_begin, range.GetNewSize());
+    DocumentChange change{ClassifySegment(segment), JoinWords(removed), JoinWords(added),
+                          LocateRange(old_document_, range.old_begin, range.old_end),
+                          LocateRange(new_document_, range.new_begin, range.new_end)};
+    const auto follows_renumbering = [&](const ComparedWord& old_word,
+                                         const ComparedWord& new_word) {
+      return old_word.key == new_word.key ||
+             (old_word.is_reference && new_word.is_reference &&
+              renumbered_keys.contains({old_word.key, new_word.key}));
+    };
+    if (change.type == ChangeType::kReplaced &&
+        std::ranges::equal(removed, added, follows_renumbering))
+      change.type = ChangeType::kReferenceRenumbered;
+    SetContext(old_words, new_words, range, change);
+    report.changes.push_back(std::move(change));
+  }
+  return report;
+}
+
+Result<std::string> Comparison::FormatTrackedChanges() const {
+  SEQSPLIT_RETURN_IF_ERROR(CheckChangeCount());
+  return FormatDocx(BuildRedline(old_document_.words, new_document_.words, alignment_));
+}
+
+std::string_view GetChangeTypeName(ChangeType type) {
+  constexpr std::string_view kNames[] = {"inserted", "deleted",    "replaced",
+                                         "moved",    "renumbered", "reference_renumbered"};
+  return kNames[std::to_underlying(type)];
+}
+
+nlohmann::json FormatComparisonJson(const ComparisonReport& report) {
+  nlohmann::json changes = nlohmann::json::array();
+  for (const DocumentChange& change : report.changes) {
+    changes.push_back({{"type", GetChangeTypeName(change.type)},
+                       {"old_text", change.old_text},
+                       {"new_text", change.new_text},
+                       {"old_section", change.old_location.section},
+                       {"new_section", change.new_location.section},
+                       {"old_page", change.old_location.page},
+                       {"new_page", change.new_location.page},
+                       {"text_before", change.text_before},
+                       {"text_after", change.text_after}});
+  }
+  return {{"changes", std::move(changes)}, {"warnings", report.warnings}};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "comparison/test_support.h"
+
+namespace seqsplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using TextPairs = std::initializer_list<std::pair<const char*, const char*>>;
+
+TEST(ComparisonTest, IgnoresLayoutAndTypography) {
+  for (const auto& [first, second] :
+       TextPairs{{"", " \n"},
+                 {"The rent is due.", "The  rent\nis\fdue."},
+                 {"a non-exclusive termination", "a non-\nexclusive termi-\nnation"},
+                 {"the termination date", "the termi\u00AD\nnation date"},
+                 {"the \"Buyer's\" office, 1-5", "the “Buyer’s”\u00A0o\uFB03ce, 1–5"},
+                 {"Zürich", "Zu\u0308\u200Brich"},
+                 {"买方应当付款", "买方应\n当付款"},
+                 {"Fees\nRent $5\nTax $1\nEnd", "Fees\n| Rent | $5 |\n| Tax | $1 |\nEnd"},
+                 {"[header: DRAFT]\nPay now.", "DRAFT\nPay now."},
+                 {"Pay[1] the rent.\n[1] In cash.\n[footer: Acme]",
+                  "Pay[1] the\n[1] In cash.\n[footer: Acme]\frent."},
+                 {"Pay in 60 days.",
+                  "Pay in [deleted: 30] [inserted: 60] days. [comment by Ana: Fine.]"}}) {
+    EXPECT_THAT(DescribeChanges(first, second), IsEmpty()) << first;
+    EXPECT_THAT(DescribeChanges(second, first), IsEmpty()) << first;
+  }
+}
+
+TEST(ComparisonTest, ReportsSmallChangesOfMeaning) {
+  for (const auto& [first, second] : TextPairs{{"is not able", "is notable"},
+                                               {"the Services", "the services"},
+                                               {"pay $5", "pay €5"},
+                                               {"pay 1,000", "pay 1.000"},
+                                               {"pay 1 000", "pay 1000"},
+                                               {"by 5%", "by -5%"},
+                                               {"10² m", "102 m"},
+                                               {"a, b and c", "a, b, and c"},
+                                               {"re-sign", "resign"},
+                                               {"10-\n20 days", "1020 days"},
+                                               {"x < 5", "x ≤ 5"},
+                                               {"☐ Yes", "☒ Yes"},
+                                               {"| 5 | |", "| | 5 |"},
+                                               {"a fee of .5%", "a fee of. 5%"},
+                                               {"", "word"}}) {
+    EXPECT_THAT(DescribeChanges(first, second), testing::Not(IsEmpty())) << first;
+  }
+}
+
+TEST(ComparisonTest, ReportsOneChangeForEachContiguousEdit) {
+  EXPECT_THAT(DescribeChanges("Buyer may pay $5,000.00 in thirty (30) days.",
+                              "Buyer may not pay $5,500.00 in sixty (60) days."),
+              ElementsAre("inserted:  -> not", "replaced: $5,000.00 -> $5,500.00",
+                          "replaced: thirty (30) -> sixty (60)"));
+  EXPECT_THAT(
+      DescribeChanges("It ends May 1, 2026. Buyer pays.", "It ends June 2, 2027. Seller pays."),
+      ElementsAre("replaced: May 1, 2026 -> June 2, 2027", "replaced: Buyer -> Seller"));
+}
+
+TEST(ComparisonTest, DistinguishesRenumberingFromChangedNumbers) {
+  EXPECT_THAT(DescribeChanges("1. Rent. See Section 2 and Section 1.\n2. Term. It is\n2 years.",
+                              "1. Rent. See Section 3 and Section 2.\n2. Audit. Buyer may "
+                              "audit.\n3. Term. It is\n3 years."),
+              ElementsAre("reference_renumbered: 2 -> 3", "replaced: 1 -> 2",
+                          "inserted:  -> 2. Audit. Buyer may audit.", "renumbered: 2 -> 3",
+                          "replaced: 2 -> 3"));
+  EXPECT_THAT(
+      DescribeChanges("Buyer shall: (a) pay; (b) insure; and (c) repair.",
+                      "Buyer shall: (a) insure; and (b) repair."),
+      ElementsAre("deleted: (a) pay; -> ", "renumbered: (b) -> (a)", "renumbered: (c) -> (b)"));
+  EXPECT_THAT(DescribeChanges("| 1.5 | Bolt |\n| 1.6 | Nut |", "| 1.7 | Bolt |\n| 1.6 | Nut |"),
+              ElementsAre("replaced: 1.5 -> 1.7"));
+  EXPECT_THAT(DescribeChanges("Net loss: (30)", "Net loss: (60)"),
+              ElementsAre("replaced: (30) -> (60)"));
+}
+
+TEST(ComparisonTest, ReportsAnEditInsideAMovedSection) {
+  const std::string rent =
+      " Rent. Tenant pays the rent on the first day of each month, by transfer to the account of "
+      "Landlord.\n";
+  const std::string term =
+      " Term. This lease runs for five years from the date on which both parties have signed it.\n";
+  const auto format_repairs = [](std::string_view verb) {
+    return fmt::format(" Repairs. Tenant {} repair the roof and the outer walls of the building.",
+                       verb);
+  };
+  const ComparisonReport report =
+      Comparison("1." + format_repairs("shall") + "\n2." + rent + "3." + term,
+                 "1." + rent + "2." + term + "\f3." + format_repairs("shall not"))
+          .BuildReport()
+          .value();
+  ASSERT_EQ(report.changes.size(), 4);
+  const DocumentChange& move = report.changes[2];
+  EXPECT_EQ(move.type, ChangeType::kMoved);
+  EXPECT_EQ(FormatLocation(move.old_location), "section 1, page 1");
+  EXPECT_EQ(FormatLocation(move.new_location), "section 3, page 2");
+  const DocumentChange& edit = report.changes[3];
+  EXPECT_EQ(edit.text_before + '*' + edit.new_text + '*' + edit.text_after,
+            "Tenant shall *not* repair the roof and the outer walls of the building.");
+}
+
+TEST(ComparisonTest, FindsEditsInTextWithoutUniquePhrases) {
+  std::string old_text;
+  std::string new_text;
+  for (int index = 0; index < 5000; ++index) {
+    old_text += "Buyer shall pay. ";
+    new_text += index % 1000 == 500 ? "Buyer shall not pay. " : "Buyer shall pay. ";
+  }
+  EXPECT_EQ(DescribeChanges(old_text, new_text), std::vector<std::string>(5, "inserted:  -> not"));
+}
+
+TEST(ComparisonTest, StopsAligningUnrelatedTextsAndWarns) {
+  const auto generate_text = [](int seed) {
+    std::mt19937 random(seed);
+    std::string text;
+    while (text.size() < 500'000) text += fmt::format("w{} ", random() % 5000);
+    return text;
+  };
+  EXPECT_THAT(Comparison(generate_text(1), generate_text(2)).BuildReport()->warnings,
+              ElementsAre(HasSubstr("may not be versions"), HasSubstr("differ too much")));
+}
+
+TEST(ComparisonTest, RefusesTooManyChanges) {
+  std::string old_text;
+  std::string new_text;
+  for (size_t index = 0; index <= kMaxChangeCount; ++index) {
+    old_text += fmt::format("Item {} of the price list costs only $1. ", index);
+    new_text += fmt::format("Item {} of the price list costs only $2. ", index);
+  }
+  const Comparison comparison(old_text, new_text);
+  EXPECT_THAT(comparison.BuildReport().error().message, HasSubstr("20001 changes"));
+  EXPECT_FALSE(comparison.FormatTrackedChanges());
+}
+
+}  // namespace
+}  // namespace seqsplit

@@ -1,0 +1,73 @@
+#include "comparison/document_outline.h"
+
+#include <algorithm>
+
+#include "documents/document.h"
+#include "selection/section_index.h"
+#include "selection/text_pattern.h"
+#include "selection/tracked_changes.h"
+
+namespace seqsplit {
+namespace {
+
+// `heading.text` is a sentence or a line, which can hold several headings.
+SectionStart LocateHeading(std::string_view text, const SectionReference& heading) {
+  static const TextPattern kNumber(
+      R"((?<![\w.])(?:[A-Za-z]{5,10}(?:\s|\xC2\xA0)+(?:"|“)?)?(\d+(?:\.\d+)*[A-Z]?|[IVX]+\b|[A-Z]\b))");
+  for (size_t offset = 0; const auto match = kNumber.FindFirstMatch(heading.text, offset);) {
+    const char* begin = (*match)[0].begin();
+    if (ParseHeading({begin, text.end()}) == heading.label)
+      return {heading.label, begin, (*match)[1]};
+    offset = begin - heading.text.begin() + 1;
+  }
+  const auto match = kNumber.FindFirstMatch(heading.text);
+  return {heading.label, heading.text.begin(), match ? (*match)[1] : heading.text};
+}
+
+}  // namespace
+
+std::string ExtractCurrentText(std::string_view text) {
+  std::string padded_text = AcceptChanges(text);
+  ExtractComments(padded_text);
+  std::string current_text;
+  bool is_in_notation = false;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char byte = text[offset];
+    const bool is_removed = padded_text[offset] != byte || (is_in_notation && byte == ' ');
+    is_in_notation = is_removed && byte != ']';
+    if (!is_removed || byte == kPageBreak) current_text += byte;
+  }
+  return current_text;
+}
+
+std::string FormatLocation(const TextLocation& location) {
+  if (location.section.empty()) return fmt::format("page {}", location.page);
+  return fmt::format("{}{}, page {}", location.section[0] <= '9' ? "section " : "",
+                     location.section, location.page);
+}
+
+DocumentOutline::DocumentOutline(std::string_view text) {
+  for (const SectionReference& heading : ListSectionHeadings(text))
+    sections_.push_back(LocateHeading(text, heading));
+  std::ranges::stable_sort(sections_, {}, &SectionStart::begin);
+  sections_.erase(std::ranges::unique(sections_, {}, &SectionStart::begin).begin(),
+                  sections_.end());
+  for (SectionStart& section : sections_) {
+    section.is_list_item = (section.label.size() == 1 && section.label[0] >= 'A') ||
+                           std::string_view(section.number.end(), text.end()).starts_with(')');
+    if (!section.is_list_item) located_sections_.push_back(section);
+  }
+  for (const char& byte : text) {
+    if (byte == kPageBreak) page_breaks_.push_back(&byte);
+  }
+}
+
+TextLocation DocumentOutline::GetLocation(const char* position) const {
+  const auto next = std::ranges::upper_bound(located_sections_, position, {}, &SectionStart::begin);
+  return {
+      next == located_sections_.begin() ? "" : std::prev(next)->label,
+      static_cast<int>(std::ranges::lower_bound(page_breaks_, position) - page_breaks_.begin()) +
+          1};
+}
+
+}  // namespace seqsplit

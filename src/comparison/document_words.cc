@@ -1,0 +1,226 @@
+#include "comparison/document_words.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "selection/section_index.h"
+#include "selection/text_pattern.h"
+#include "tokenizer/utf8.h"
+
+namespace seqsplit {
+namespace {
+
+// Characters that an editor or a format substitutes without a change of meaning.
+const std::map<int32_t, std::string_view>& GetTypographicEquivalents() {
+  static const std::map<int32_t, std::string_view> kEquivalents = {
+      {U'‘', "'"},  {U'’', "'"},     {U'“', "\""},    {U'”', "\""},    {U'‐', "-"},
+      {U'‑', "-"},  {U'–', "-"},     {U'−', "-"},     {U'ﬀ', "ff"},    {U'ﬁ', "fi"},
+      {U'ﬂ', "fl"}, {U'ﬃ', "ffi"},   {U'ﬄ', "ffl"},   {U'●', "•"},     {U'▪', "•"},
+      {U'◦', "•"},  {U'\u00AD', ""}, {U'\u200B', ""}, {U'\u2060', ""}, {U'\uFEFF', ""}};
+  return kEquivalents;
+}
+
+std::string NormalizeTypography(std::string_view text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; }))
+    return std::string(text);
+  std::string result;
+  while (!text.empty()) {
+    const auto [code_point, byte_count] = DecodeCharacter(text);
+    const auto equivalent = GetTypographicEquivalents().find(code_point);
+    result += equivalent == GetTypographicEquivalents().end() ? text.substr(0, byte_count)
+                                                              : equivalent->second;
+    text.remove_prefix(byte_count);
+  }
+  return NormalizeToNfc(result);
+}
+
+// Returns the ASCII character that stands for `code_point` in the pattern of SplitWords: "w" for a
+// letter or digit, "$" for a currency sign, " " for a space, "\1" if invisible, and otherwise "#".
+char ClassifyCharacter(int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  if (category >= UTF8PROC_CATEGORY_ZS && category <= UTF8PROC_CATEGORY_CC) return ' ';
+  if (code_point < 0x80) return static_cast<char>(code_point);
+  if (const auto entry = GetTypographicEquivalents().find(code_point);
+      entry != GetTypographicEquivalents().end() && entry->second.size() <= 1)
+    return entry->second.empty() ? '\1' : entry->second[0];
+  if (category == UTF8PROC_CATEGORY_SC) return '$';
+  // Thai, Lao, Chinese and Japanese have no spaces, and wrap after any character.
+  const bool is_unspaced =
+      (code_point >= 0xE00 && code_point < 0xF00) || (code_point >= 0x2E80 && code_point < 0xA000);
+  return category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO && !is_unspaced ? 'w'
+                                                                                              : '#';
+}
+
+std::vector<ComparedWord> SplitWords(std::string_view text, WordKeys& keys) {
+  // "\2" continues a character of several bytes.
+  static const TextPattern kWord(
+      R"((\((?:\d{1,3}|[a-z]{1,2}|[ivx]{3,6}|[A-Z])\)|\[\d{1,3}\])"
+      R"(|(?:\$\x02*+)?(?:(?<![^ ($])\.(?=\d))?[[:alnum:]][[:alnum:]\x01\x02]*+)"
+      R"((?:(?:'\x02*+(?=[[:alnum:]])|(?<=\d)[.,:/](?=\d))[[:alnum:]\x01\x02]++){0,20}+%?))"
+      R"(|_++|-{3,}+|\.{4,}+|[^ \x01\x02]\x02*+)");
+  std::string classes;
+  while (classes.size() < text.size()) {
+    const auto [code_point, byte_count] = DecodeCharacter(text.substr(classes.size()));
+    classes.append(1, ClassifyCharacter(code_point)).append(byte_count - 1, '\2');
+  }
+  std::vector<ComparedWord> words;
+  for (size_t offset = 0; const auto match = kWord.FindFirstMatch(classes, offset);) {
+    const std::string_view word =
+        text.substr((*match)[0].data() - classes.data(), (*match)[0].size());
+    offset = word.end() - text.begin();
+    words.push_back({.text = word,
+                     .key = keys.try_emplace(NormalizeTypography(word), keys.size()).first->second,
+                     .is_punctuation = (*match)[1].empty()});
+  }
+  return words;
+}
+
+// Returns the words that start in `range`. `words` are in text order.
+std::span<ComparedWord> SelectWords(std::span<ComparedWord> words, std::string_view range) {
+  const auto get_begin = [](const ComparedWord& word) { return word.text.begin(); };
+  return {std::ranges::lower_bound(words, range.begin(), {}, get_begin),
+          std::ranges::lower_bound(words, range.end(), {}, get_begin)};
+}
+
+void MarkSeparators(std::span<ComparedWord> words) {
+  constexpr std::ptrdiff_t kMinWrappedLineBytes = 50;
+  const char* line_begin = nullptr;
+  const ComparedWord* previous = nullptr;
+  bool has_clause_ended = true;
+  for (ComparedWord& word : words) {
+    const std::string_view gap =
+        previous == nullptr ? "\n" : std::string_view(previous->text.end(), word.text.begin());
+    if (previous == nullptr || gap.find_first_of("\n\f") != std::string_view::npos) {
+      const bool is_wrapped = previous != nullptr && !previous->is_in_table && word.text != "|" &&
+                              !has_clause_ended &&
+                              (utf8proc_islower(DecodeCharacter(word.text).code_point) != 0 ||
+                               (previous->text.end() - line_begin >= kMinWrappedLineBytes &&
+                                std::ranges::count(gap, '\n') < 2));
+      word.separator = is_wrapped ? Separator::kWrappedLine : Separator::kParagraph;
+      word.is_in_table = word.text == "|";
+      line_begin = word.text.begin();
+    } else {
+      word.separator = gap.empty() ? Separator::kNone : Separator::kSpace;
+      word.is_in_table = previous->is_in_table;
+    }
+    word.starts_clause =
+        word.separator == Separator::kParagraph || (has_clause_ended && !gap.empty());
+    has_clause_ended = word.is_punctuation && (std::string_view(".;:!?。").contains(word.text) ||
+                                               (has_clause_ended && gap.empty()));
+    previous = &word;
+  }
+}
+
+// A label that is missed turns a renumbering into a replacement. A false one would present a
+// changed amount as a renumbering, so a number needs a sibling or a parent, and is in no table.
+void MarkLabels(std::span<ComparedWord> words, const DocumentOutline& outline) {
+  std::set<std::string> labels;
+  for (const SectionStart& section : outline.GetSections()) labels.insert(section.label);
+  for (const auto& [label, begin, number, is_list_item] : outline.GetSections()) {
+    const bool is_first_child =
+        label.ends_with(".1") && labels.contains(label.substr(0, label.size() - 2));
+    if (label[0] <= '9' && !is_first_child && !HasSibling(label, labels)) continue;
+    const std::span<ComparedWord> heading = SelectWords(words, {begin, number.end()});
+    if (heading.empty() || heading.back().is_in_table || heading.back().text != number) continue;
+    heading.front().starts_clause = heading.back().is_label = true;
+    if (heading.front().separator == Separator::kWrappedLine)
+      heading.front().separator = Separator::kParagraph;
+  }
+  int last_item_number = 0;
+  for (size_t index = 0; index < words.size(); ++index) {
+    ComparedWord& word = words[index];
+    if (word.text.starts_with('(') && !word.is_punctuation && word.separator != Separator::kNone) {
+      const bool follows_conjunction =
+          index > 0 && words[index - 1].starts_clause &&
+          (words[index - 1].text == "and" || words[index - 1].text == "or");
+      word.is_label = follows_conjunction || word.starts_clause;
+      // "(30)" can be an amount, unless it continues a count and precedes a word.
+      if (word.is_label && word.text[1] <= '9') {
+        const int number = std::stoi(std::string(word.text.substr(1)));
+        word.is_label =
+            (number == 1 || number == last_item_number + 1) && index + 1 < words.size() &&
+            words[index + 1].separator != Separator::kParagraph && !words[index + 1].is_punctuation;
+        if (word.is_label) last_item_number = number;
+      }
+    }
+    // The full stop of "4." ends no sentence.
+    if (index > 1 && words[index - 2].is_label && word.separator == Separator::kSpace &&
+        !word.is_label)
+      word.starts_clause = false;
+  }
+}
+
+void MarkFootnotes(std::span<ComparedWord> words, std::string_view text) {
+  static const TextPattern kFootnote(R"((?<![^\n\f])\[\d{1,3}\] [^\n\f]*)");
+  std::map<std::string_view, ComparedWord*> marks;
+  for (ComparedWord& word : words) {
+    if (word.text.starts_with('[') && word.separator == Separator::kNone)
+      marks.emplace(word.text, &word);
+  }
+  for (const TextPattern::Match& match : kFootnote.FindAllMatches(text)) {
+    const std::span<ComparedWord> footnote = SelectWords(words, match[0]);
+    const auto mark = marks.find(footnote.front().text);
+    if (mark == marks.end()) continue;
+    mark->second->is_label = footnote.front().is_label = true;
+    footnote.front().separator = Separator::kParagraph;
+    for (ComparedWord& word : footnote) word.part = DocumentPart::kFootnote;
+  }
+}
+
+// Also removes the notation, because a PDF of one page has its header as ordinary text.
+void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view text) {
+  static const TextPattern kLine(R"((?<![^\n\f])\[(header|footer): ([^\n\f]+)\](?![^\n\f]))");
+  std::set<const char*> notation;
+  for (const TextPattern::Match& match : kLine.FindAllMatches(text)) {
+    for (ComparedWord& word : SelectWords(words, match[0])) {
+      word.part = match[1] == "header" ? DocumentPart::kHeader : DocumentPart::kFooter;
+      if (word.text.begin() == match[2].begin()) word.separator = Separator::kParagraph;
+      if (word.text.begin() < match[2].begin() || word.text.end() > match[2].end())
+        notation.insert(word.text.begin());
+    }
+  }
+  std::erase_if(words,
+                [&](const ComparedWord& word) { return notation.contains(word.text.begin()); });
+}
+
+}  // namespace
+
+ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
+    : text(ReplaceInvalidUtf8(ExtractCurrentText(source))),
+      outline(text),
+      words(SplitWords(text, keys)) {
+  MarkSeparators(words);
+  MarkLabels(words, outline);
+  for (const SectionReference& reference : ListSectionReferences(text)) {
+    for (ComparedWord& word : SelectWords(words, reference.text)) word.is_reference = true;
+  }
+  MarkFootnotes(words, text);
+  MarkHeadersAndFooters(words, text);
+  std::ranges::stable_sort(words, {}, &ComparedWord::part);
+}
+
+TextLocation ComparedDocument::GetLocation(size_t word_index) const {
+  constexpr const char* kPartNames[] = {"header", "", "footnote", "footer"};
+  if (words.empty()) return {};
+  const ComparedWord& word = words[std::min(word_index, words.size() - 1)];
+  TextLocation location = outline.GetLocation(word.text.begin());
+  if (word.part != DocumentPart::kBody)
+    location.section = kPartNames[std::to_underlying(word.part)];
+  return location;
+}
+
+std::string JoinWords(WordSpan words) {
+  std::string text;
+  for (const ComparedWord& word : words) {
+    if (!text.empty() && word.separator != Separator::kNone)
+      text += word.separator == Separator::kParagraph ? '\n' : ' ';
+    text += word.text;
+  }
+  return text;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "comparison/document_outline.h"
+
+namespace seqsplit {
+
+enum class Separator : uint8_t { kNone, kSpace, kWrappedLine, kParagraph };
+
+// In the order of comparison. A format's pagination decides where the text has these.
+enum class DocumentPart : uint8_t { kHeader, kBody, kFootnote, kFooter };
+
+// The unit of comparison: a word, a number, a list marker or one punctuation mark.
+struct ComparedWord {
+  std::string_view text;
+  uint32_t key = 0;                        // Equal for words that differ only in typography.
+  Separator separator = Separator::kNone;  // From the previous word.
+  DocumentPart part = DocumentPart::kBody;
+  bool is_punctuation : 1 = false;
+  bool is_label : 1 = false;      // The number of a section, a list item or a footnote.
+  bool is_reference : 1 = false;  // Part of a reference to a section.
+  bool is_in_table : 1 = false;
+  bool starts_clause : 1 = false;  // Of a paragraph or a sentence, or after ";" or ":".
+};
+
+using WordSpan = std::span<const ComparedWord>;
+using WordKeys = std::unordered_map<std::string, uint32_t>;
+
+// One version of a document. Its members refer to each other, so it cannot be copied or moved.
+struct ComparedDocument {
+  // `source` is a converter's text. Both versions must use the same `keys`.
+  ComparedDocument(std::string_view source, WordKeys& keys);
+  ComparedDocument(const ComparedDocument&) = delete;
+  ComparedDocument& operator=(const ComparedDocument&) = delete;
+
+  // An index past the last word gives that word's location.
+  TextLocation GetLocation(size_t word_index) const;
+
+  const std::string text;
+  const DocumentOutline outline;
+  std::vector<ComparedWord> words;
+};
+
+// Returns the text of `words` with single spaces, and a line break between paragraphs.
+std::string JoinWords(WordSpan words);
+
+}  // namespace seqsplit

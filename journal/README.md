@@ -155,6 +155,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Parsing off the I/O threads](request-parsing.md)
 - [The page, `ask` and citations](page-and-citations.md)
 - [A source on its original PDF page](original-pages.md)
+- [Comparing versions and checking references by code](comparing-versions.md)
+- [Writing DOCX and XLSX](office-exports.md)
 - [Converting documents](document-conversion.md)
 - [Reading a PDF from its drawing](pdf-layout.md)
 - [The request for one cell of a review table](review-cells.md)

@@ -6,7 +6,6 @@ import zipfile
 from xml.etree import ElementTree
 
 import jsonschema
-import pytest
 from api_support import SAMPLES_DIRECTORY, create_key, create_openai_client
 from document_support import WORD_NAMESPACE, export_with_libreoffice
 from local_cluster import BINARY_PATH

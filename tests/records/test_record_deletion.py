@@ -40,7 +40,7 @@ def test_records_can_be_listed_and_deleted_page_by_page(cluster):
 
 
 def test_deletion_through_a_clock_that_is_behind_covers_a_record_on_absent_nodes(start_cluster):
-    cluster = start_cluster(node_count=6)
+    cluster = start_cluster(node_count=7)
     response, holders = stop_all_holders_of_a_record(cluster)
     node = next(node for node in cluster.nodes[1:] if node not in holders)
     node.stop(signal.SIGINT)
@@ -57,7 +57,7 @@ def test_deletion_through_a_clock_that_is_behind_covers_a_record_on_absent_nodes
 
 
 def test_deletion_of_all_program_records_covers_absent_conversations(start_cluster, page):
-    cluster = start_cluster(node_count=6)
+    cluster = start_cluster(node_count=7)
     founder = cluster.nodes[0]
     _, holders = stop_all_holders_of_a_record(cluster, conversation="a1")
     page.sign_in(founder.url + "/#records", cluster.api_key)

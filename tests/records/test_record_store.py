@@ -86,7 +86,7 @@ def test_list_says_whether_absent_nodes_can_hide_records(start_cluster):
 
 
 def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_cluster):
-    cluster = start_cluster(node_count=6)
+    cluster = start_cluster(node_count=7)
     founder = cluster.nodes[0]
     for index in itertools.count():
         headers = {"Idempotency-Key": f"key-{index}"}

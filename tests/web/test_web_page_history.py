@@ -237,7 +237,10 @@ def test_stale_tab_does_not_cache_a_deleted_document(cluster, page, staff_key):
 
 
 def stop_all_holders_of_a_record(cluster, **metadata):
-    """Stores records until the founder lacks one. Returns that response and its stopped holders."""
+    """Stores records until the founder lacks one. Returns that response and its stopped holders.
+
+    The founder of exactly six machines has every record.
+    """
     founder, api_key = cluster.nodes[0], cluster.api_key
     create_turn(founder, api_key, "Rent?", **metadata)
     holders = [founder]
@@ -259,7 +262,7 @@ def stop_all_holders_of_a_record(cluster, **metadata):
 
 
 def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):
-    cluster = start_cluster(node_count=6)
+    cluster = start_cluster(node_count=7)
     founder, api_key = cluster.nodes[0], cluster.api_key
     response, holders = stop_all_holders_of_a_record(cluster, conversation="a1", turn_index="0")
     page.sign_in(founder.url, api_key)
@@ -279,7 +282,7 @@ def test_deletion_covers_turns_on_absent_nodes(start_cluster, page):
 
 
 def test_deletion_of_all_program_records_covers_absent_nodes(start_cluster, page):
-    cluster = start_cluster(node_count=6)
+    cluster = start_cluster(node_count=7)
     founder, api_key = cluster.nodes[0], cluster.api_key
     kept_ids = [create_turn(founder, api_key, "Rent?", conversation="a1", turn_index="0")["id"]]
     # An empty ID names no conversation.

@@ -47,11 +47,24 @@ Each row adds to the previous one. The host was saturated, so each was run on th
 | Copying the summaries during the prefill too | By the [measured cost of a byte](transfers-cost-compute.md), two whole copies take 1.4 s of the owner's CPU before the first token. The rows alone take 0.7 s of about 12. That cost is calculated: the simulator omits it |
 | Raising the limit of span files | Four copies of 25 contracts nearly fill it, so spares yield at 90% |
 
+## Partitions and lost gateways
+
+| Change | Effect |
+|---|---|
+| The founder of six machines is a replica of every record. Its half serves in a 3-3 partition, and any four machines include one of three replicas anyway | Streams that ended with an error in 18 partitions: 8 to 0. Trials on target: 11 to 15. The founder stores twice its share |
+| The tasks of a suspected gateway are no backlog | No gain alone |
+| Nor are their transfers | The retry after two crashes in an idle office: 3.0 to 2.2 s. No gain in the table |
+| Meanwhile no request is planned on a suspected node | Without this, the two rows above admitted another request into the retry's time, and then refused it |
+
+Rejected: refusing a retry at its first attempt's deadline. That would empty the column of late requests, but give nobody an earlier answer, and a retry is promised to keep its admission.
+
 ## What remains
 
-- One crash in 18 took 2.07 s. Detection takes 0.45 s, and a node with two replays of nearly 64 tokens needs 1.5 s. Running them as one batch would save one read of the weights.
-- A 3-3 partition meets physical limits. A side with the 100 Mbit/s machine has memory for about 22 contracts on its fast nodes, and each further one takes 25 to 30 s to copy.
-  A record whose three copies are all on the other side cannot continue before the partition heals: 8 streams in 18 trials. The first version of the benchmark did not count those.
+- One crash in 18 took 2.07 s. Detection takes 0.45 s, and a node with two replays of nearly 64 tokens needs 1.5 s. That is no physical limit: one batch would save one read of the weights.
+- One busy CPU in 18 gave 1.03 s, where the previous run's worst was 0.99 s. Its trace was not read.
+- The three long partitions all left two wired machines and the 100 Mbit/s one. 25 contracts of about 370 MB need 9.2 GB, and two budgets have 9.1 GB, so some must run on the slow machine.
+  It gets no spares, and 370 MB take 30 s on its link. Copying all 25 there beforehand would take 12 minutes of that link, and exceed its span files' limit. Alternating streams from disk meanwhile is not built.
 - At a whole contract's first token, its spare has the rows but not all summaries. Losing three machines then recomputes one slice, in 6.4 s.
-- Six first tokens were late by the client's clock, in the rows with two or more failures. Their traces were not read. A retry after the loss of its gateway keeps its admission and is never refused, which allows that.
+- Six first tokens were late by the client's clock, in the rows with two or more failures. The five whose traces were read, before the changes above, had lost their gateways 0.1 to 1.9 s into the prefill.
+  The client's failover takes 0.75 s, the shortest prompt 1.3 s on four idle machines, and the takeovers that run first about 2 s after two crashes. That sum exceeds 4 s, unless streams wait for the retry.
 - A re-split is planned behind later requests, although it runs ahead of them. Two requests that were in prefill when a link fell to 20 Mbit/s were both refused, presumably for that reason.

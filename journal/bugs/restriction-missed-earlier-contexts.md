@@ -10,4 +10,6 @@
 
 **Cost.** After a change of the restrictions, every group's documents are read once more.
 
+**Limit.** A matter keeps its scope, because one restricted member keeps all of it off workers. That ends when the last such member leaves it.
+
 **Tests.** `test_restriction_covers_contexts_that_were_cached_before_it` and `WorkerNodeTest.RestrictionErasesEarlierContextsFromTheWorkers`.

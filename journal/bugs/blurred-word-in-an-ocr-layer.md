@@ -23,5 +23,6 @@ An unconfirmed word becomes `[illegible]`, or the new reading if that is confide
 | Skewed by 0.25°, with the layer 2 points off | 0 | 0.05 s | 3.8 s |
 
 A word that the scanner's OCR read and Tesseract cannot, such as handwriting, is lost. Words of other scripts are not verified.
+Faxes and underlined text lost words too, so [a pixel test now precedes recognition](poor-scan-lost-words.md).
 
 **Tests.** `test_illegible_word_of_a_scan_is_omitted_from_its_ocr_layer`, `test_patterned_stencil_mask_hides_the_words_of_an_ocr_layer`.

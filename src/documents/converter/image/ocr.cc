@@ -23,6 +23,7 @@ namespace {
 constexpr int kMaxThreadCount = 8;
 constexpr int kNiceValue = 4;
 constexpr float kMinWordConfidence = 70;
+constexpr float kMinRegionConfidence = 90;  // To contradict the text of an earlier OCR.
 constexpr std::string_view kMissingEngineMessage =
     "The file needs text recognition (OCR), but tesseract-ocr-eng is not installed.";
 
@@ -278,8 +279,13 @@ Result<RegionRecognizer> CreateRegionRecognizer(Image image) {
   engine->SetPageSegMode(tesseract::PSM_SINGLE_LINE);
   const std::shared_ptr<Pix> page = std::move(image);
   const int resolution = std::max(pixGetXRes(page.get()), 1);
-  ExtractRules(page.get(), kPointsPerInch / resolution);
-  return [engine, page, resolution](const ImageRegion& region) -> RegionText {
+  const auto page_without_rules = std::make_shared<Image>();
+  return [engine, page, page_without_rules, resolution](const ImageRegion& region) -> RegionText {
+    if (region.erases_rules && !*page_without_rules) {
+      page_without_rules->reset(pixCopy(nullptr, page.get()));
+      if (!*page_without_rules) throw std::bad_alloc();
+      ExtractRules(page_without_rules->get(), kPointsPerInch / resolution);
+    }
     const auto convert_to_pixels = [&](double points) {
       return static_cast<int>(
           std::clamp(points * resolution / kPointsPerInch, 0.0, kMaxOcrPixelCount));
@@ -287,7 +293,8 @@ Result<RegionRecognizer> CreateRegionRecognizer(Image image) {
     const int left = convert_to_pixels(region.box.left), top = convert_to_pixels(region.box.top);
     Box* box = boxCreate(left, top, convert_to_pixels(region.box.right) - left,
                          convert_to_pixels(region.box.bottom) - top);
-    const Image cropped(pixClipRectangle(page.get(), box, nullptr));
+    const Image cropped(pixClipRectangle(
+        region.erases_rules ? page_without_rules->get() : page.get(), box, nullptr));
     boxDestroy(&box);
     if (!cropped) return {};
     const Image upright(pixRotateOrth(cropped.get(), region.quadrant_count));
@@ -297,7 +304,7 @@ Result<RegionRecognizer> CreateRegionRecognizer(Image image) {
     const std::unique_ptr<char[]> text(engine->GetUTF8Text());
     if (!text) return {};
     return {boost::trim_copy(std::string(text.get())),
-            static_cast<float>(engine->MeanTextConf()) >= kMinWordConfidence};
+            static_cast<float>(engine->MeanTextConf()) >= kMinRegionConfidence};
   };
 }
 

@@ -54,6 +54,7 @@ Result<std::vector<OcrPage>> RecognizePages(int page_count,
 struct ImageRegion {
   Rectangle box;           // In points.
   int quadrant_count = 0;  // The clockwise rotation that makes its text upright.
+  bool erases_rules = false;
 };
 struct RegionText {
   std::string text;

@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "documents/converter/pdf/pdf_word_pixels.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
@@ -69,54 +70,71 @@ ImageRegion GetWordRegion(std::span<const PdfGlyph> word, double side_margin_em,
   return region;
 }
 
-// Returns nullopt if the pixels confirm `word`.
-std::optional<std::u32string> FindReplacement(std::span<const PdfGlyph> word,
-                                              const RegionRecognizer& recognize_region) {
+// Returns whether the scan shows `word`. `is_printed` is its result of DetectPrintedWords.
+bool IsWordLegible(std::span<const PdfGlyph> word, bool is_printed,
+                   const RegionRecognizer& recognize_region) {
   std::u32string text;
   for (const PdfGlyph& glyph : word) text += glyph.text;
+  const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
+  if (is_printed && !has_digit) return true;
   const std::string expected = NormalizeCharacters(text);
   const size_t non_ascii_count = std::ranges::count_if(text, u_isalnum) - expected.size();
-  const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
   // Any tolerance in a number would disclose a blurred digit.
   const size_t max_distance =
       has_digit ? 0 : std::min<size_t>(expected.size() / 3, 2) + non_ascii_count;
-  if (expected.size() <= max_distance) return std::nullopt;
-  std::optional<std::u32string> replacement;
-  // The positions and font sizes of a layer are approximate, so later attempts have wider margins.
-  for (const auto& [side_margin_em, line_margin_em] :
-       {std::pair(0.2, 0.0), std::pair(0.3, 0.25), std::pair(1.5, 0.05), std::pair(3.0, 0.5)}) {
-    const RegionText result = recognize_region(GetWordRegion(word, side_margin_em, line_margin_em));
-    const std::u32string recognized = ConvertToUtf32(result.text);
-    const std::string actual = NormalizeCharacters(recognized);
-    if (ComputeSubstringDistance(expected, actual) <= max_distance) return std::nullopt;
-    // A shorter result can be a part of the word, and either reading of a number can be wrong.
-    if (line_margin_em == 0 && !has_digit && result.is_confident &&
-        actual.size() >= expected.size())
-      replacement = recognized;
+  if (expected.size() <= max_distance) return true;
+  size_t min_distance = expected.size();
+  int confident_mismatch_count = 0;
+  // A rule can prevent recognition, but erasing a skewed one also erases parts of letters.
+  for (const bool erases_rules : {false, true}) {
+    // A layer's positions and font sizes are approximate, so later attempts have wider margins.
+    for (const auto& [side_margin_em, line_margin_em] :
+         {std::pair(0.2, 0.0), std::pair(0.3, 0.25), std::pair(1.5, 0.05), std::pair(3.0, 0.5)}) {
+      ImageRegion region = GetWordRegion(word, side_margin_em, line_margin_em);
+      region.erases_rules = erases_rules;
+      const RegionText result = recognize_region(region);
+      const std::string actual = NormalizeCharacters(ConvertToUtf32(result.text));
+      min_distance = std::min(min_distance, ComputeSubstringDistance(expected, actual));
+      if (min_distance <= max_distance) return true;
+      // With a wider margin, the confidence includes adjacent words.
+      confident_mismatch_count += result.is_confident && !actual.empty() && side_margin_em < 1;
+    }
   }
-  return replacement.value_or(U"[illegible]");
+  // Tesseract misreads some digits of a poor scan, but is confident about an edited number.
+  constexpr int kMaxConfidentMismatchCount = 2;
+  return is_printed && confident_mismatch_count <= kMaxConfidentMismatchCount &&
+         min_distance <= std::max<size_t>(expected.size() / 2, 2);
 }
 
-}  // namespace
-
-Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const RegionRecognizer recognize_region,
-                            CreateRegionRecognizer(std::move(page_image)));
-  const std::vector<PdfGlyph> glyphs = std::exchange(drawing.glyphs, {});
+std::vector<std::span<const PdfGlyph>> SplitWords(std::span<const PdfGlyph> glyphs) {
+  std::vector<std::span<const PdfGlyph>> words;
   for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
     while (end < glyphs.size() && glyphs[end].is_in_ocr_layer == glyphs[begin].is_in_ocr_layer &&
            IsNonLatinLetter(glyphs[end]) == IsNonLatinLetter(glyphs[begin]) &&
            AreAdjacent(glyphs[end - 1], glyphs[end]))
       ++end;
-    const auto word = std::span(glyphs).subspan(begin, end - begin);
-    const std::optional<std::u32string> replacement =
-        word[0].is_in_ocr_layer ? FindReplacement(word, recognize_region) : std::nullopt;
-    if (!replacement) {
+    words.push_back(glyphs.subspan(begin, end - begin));
+  }
+  return words;
+}
+
+}  // namespace
+
+Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing) {
+  const std::vector<PdfGlyph> glyphs = drawing.glyphs;
+  const std::vector<std::span<const PdfGlyph>> words = SplitWords(glyphs);
+  const std::vector<bool> is_printed = DetectPrintedWords(page_image.get(), words);
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegionRecognizer recognize_region,
+                            CreateRegionRecognizer(std::move(page_image)));
+  drawing.glyphs.clear();
+  for (size_t index = 0; index < words.size(); ++index) {
+    const std::span<const PdfGlyph> word = words[index];
+    if (!word[0].is_in_ocr_layer || IsWordLegible(word, is_printed[index], recognize_region)) {
       drawing.glyphs.insert(drawing.glyphs.end(), word.begin(), word.end());
       continue;
     }
     PdfGlyph& merged = drawing.glyphs.emplace_back(word[0]);
-    merged.text = *replacement;
+    merged.text = U"[illegible]";
     merged.advance =
         std::hypot(word.back().x - merged.x, word.back().y - merged.y) + word.back().advance;
     for (const PdfGlyph& glyph : word.subspan(1)) merged.annotation += glyph.annotation;

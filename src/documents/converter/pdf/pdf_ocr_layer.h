@@ -5,9 +5,8 @@
 
 namespace seqsplit {
 
-// Recognizes each word of the OCR layer of `drawing` again in `page_image`. A word that the pixels
-// do not confirm is replaced by the recognized text if that is confident and the word has no
-// digit, or else by "[illegible]".
+// Replaces each word of the OCR layer of `drawing` that `page_image` does not show by
+// "[illegible]". Only numbers and words without the strokes of print are recognized again.
 Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing);
 
 }  // namespace seqsplit

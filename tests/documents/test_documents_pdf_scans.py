@@ -1,0 +1,76 @@
+"""A scan of low quality keeps the words of its OCR layer, unless its pixels contradict them."""
+
+import random
+
+import pytest
+from document_support import draw_pdf, scan_first_page
+from PIL import Image, ImageChops, ImageFilter
+from reportlab.lib.utils import ImageReader
+
+from documents.test_documents_pdf_drawing import CLAUSE, read_words
+from documents.test_documents_pdf_visibility import draw_clauses_and_fee, draw_cover, draw_scan
+
+LINES = [
+    f"The tenant is to pay a fee of ${51_172.61 * number:,.2f} to the owner of unit {number + 50} "
+    f"on 11/{number}/2026, or {number}.5% of it to the agent of the bank."
+    for number in range(1, 9)
+]
+
+
+def draw_contract(canvas, mode=0, skew_degrees=0, is_underlined=False):
+    canvas.translate(72, 700)
+    canvas.rotate(skew_degrees)
+    canvas.setFont("Times-Roman", 9)
+    canvas.setLineWidth(0.6)
+    for index, line in enumerate(LINES):
+        canvas.drawString(0, -12 * index, line, mode=mode)
+        if is_underlined:
+            canvas.line(0, -12 * index - 1.2, canvas.stringWidth(line), -12 * index - 1.2)
+
+
+def convert_to_fax(scan):
+    """Returns `scan` with half of its vertical resolution, noise and 1 bit for each pixel."""
+    scan = scan.convert("L").resize((scan.width, scan.height // 2), Image.Resampling.BOX)
+    noise = Image.frombytes("L", scan.size, random.Random(1).randbytes(scan.width * scan.height))
+    return ImageChops.blend(scan, noise, 0.2).point(lambda value: 255 * (value > 150))
+
+
+def read_searchable_scan(scan, draw_layer=draw_contract, **options):
+    def paint(canvas):
+        canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
+        draw_layer(canvas, mode=3, **options)
+
+    return read_words(paint)
+
+
+def test_fax_keeps_the_words_of_its_ocr_layer():
+    scan = convert_to_fax(scan_first_page(draw_pdf(draw_contract)))
+    assert read_searchable_scan(scan) == " ".join(LINES)
+
+
+def test_skewed_scan_keeps_underlined_words():
+    pdf = draw_pdf(lambda canvas: draw_contract(canvas, skew_degrees=0.4, is_underlined=True))
+    assert read_searchable_scan(scan_first_page(pdf), skew_degrees=0.4) == " ".join(LINES)
+
+
+def test_amount_with_one_blurred_digit_is_omitted():
+    scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
+    bounds = [round(value * scan.width / 595) for value in (116.5, 842 - 611, 123.5, 842 - 596)]
+    scan.paste(scan.crop(bounds).filter(ImageFilter.GaussianBlur(7)), bounds)
+    expected_text = " ".join([*CLAUSE * 5, "Fee [illegible] due"])
+    assert read_searchable_scan(scan, draw_clauses_and_fee) == expected_text
+
+
+@pytest.mark.parametrize("printed_amount", ["4,876", "1,250", "XXXX"])
+def test_amount_that_was_edited_in_the_scan_is_omitted(printed_amount):
+    def draw_edited_page(canvas):
+        draw_clauses_and_fee(canvas)
+        draw_cover(canvas, "white")
+        canvas.setFillColor("black")
+        canvas.drawString(100, 600, printed_amount)
+
+    def paint(canvas):
+        draw_scan(canvas, draw_edited_page)
+        draw_clauses_and_fee(canvas, mode=3)
+
+    assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee [illegible] due"])

@@ -378,6 +378,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A picture over a scan did not hide its OCR layer](picture-over-a-scan.md)
 - [An OCR layer disclosed a blurred word](blurred-word-in-an-ocr-layer.md)
 - [A poor scan lost correct words of its OCR layer](poor-scan-lost-words.md)
+- [A skewed OCR layer had split amounts and mixed lines](skewed-ocr-layer.md)
 - [A deleted space gave the redline warning](deleted-space-was-a-redline.md)
 - [A node could dump core, and a converter could stop it](process-settings.md)
 - [Two faults that the scenarios' seed had hidden](scenarios-depend-on-the-seed.md)

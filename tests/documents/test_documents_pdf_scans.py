@@ -74,3 +74,9 @@ def test_amount_that_was_edited_in_the_scan_is_omitted(printed_amount):
         draw_clauses_and_fee(canvas, mode=3)
 
     assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee [illegible] due"])
+
+
+@pytest.mark.parametrize("skew_degrees", [-1, 2, 4])
+def test_skewed_ocr_layer_keeps_its_words_in_order(skew_degrees):
+    pdf = draw_pdf(lambda canvas: draw_contract(canvas, skew_degrees=skew_degrees))
+    assert read_searchable_scan(scan_first_page(pdf), skew_degrees=skew_degrees) == " ".join(LINES)

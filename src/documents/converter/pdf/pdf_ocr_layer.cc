@@ -4,6 +4,8 @@
 #include <unicode/uscript.h>
 
 #include <cmath>
+#include <complex>
+#include <numbers>
 #include <span>
 #include <utility>
 
@@ -118,7 +120,49 @@ std::vector<std::span<const PdfGlyph>> SplitWords(std::span<const PdfGlyph> glyp
   return words;
 }
 
+// Returns the mean clockwise angle in radians between the layer's lines and the nearest axis. It
+// uses positions, because a layer can have upright words along a skewed line.
+double EstimateSkew(std::span<const PdfGlyph> glyphs) {
+  constexpr double kMaxStepEm = 2, kMaxRiseEm = 0.5;
+  std::complex<double> step_sum;
+  for (size_t index = 1; index < glyphs.size(); ++index) {
+    const PdfGlyph &previous = glyphs[index - 1], &glyph = glyphs[index];
+    if (!previous.is_in_ocr_layer || !glyph.is_in_ocr_layer) continue;
+    const std::complex<double> step =
+        std::complex(glyph.x - previous.x, glyph.y - previous.y) *
+        std::polar(1.0, -std::round(glyph.angle_degrees / 90.0) * std::numbers::pi / 2);
+    if (step.real() > 0 && step.real() < kMaxStepEm * glyph.font_size &&
+        std::abs(step.imag()) < kMaxRiseEm * glyph.font_size)
+      step_sum += step;
+  }
+  return std::arg(step_sum);
+}
+
 }  // namespace
+
+void DeskewOcrLayer(PdfDrawing& drawing) {
+  constexpr double kMinSkewDegrees = 0.1, kMaxSkewDegrees = 10;
+  const double skew = EstimateSkew(drawing.glyphs), skew_degrees = skew * 180 / std::numbers::pi;
+  if (std::abs(skew_degrees) < kMinSkewDegrees || std::abs(skew_degrees) > kMaxSkewDegrees) return;
+  const std::complex center(drawing.page_box.GetCenterX(), drawing.page_box.GetCenterY());
+  std::complex<double> offset, previous_origin;
+  bool follows_painted_glyph = false;
+  for (PdfGlyph& glyph : drawing.glyphs) {
+    const std::complex origin(glyph.x, glyph.y);
+    // Painted text, such as a stamp or a field's value, is not skewed, so a phrase moves as a
+    // whole.
+    if (glyph.is_in_ocr_layer || !follows_painted_glyph ||
+        std::abs(origin - previous_origin) > 2 * glyph.font_size)
+      offset = (origin - center) * (std::polar(1.0, -skew) - 1.0);
+    follows_painted_glyph = !glyph.is_in_ocr_layer;
+    previous_origin = origin;
+    glyph.x += offset.real();
+    glyph.y += offset.imag();
+    const int right_angle = (glyph.angle_degrees + 45) / 90 * 90;
+    if (glyph.is_in_ocr_layer && std::abs(glyph.angle_degrees - right_angle) <= kMaxSkewDegrees)
+      glyph.angle_degrees = right_angle % 360;
+  }
+}
 
 Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing) {
   const std::vector<PdfGlyph> glyphs = drawing.glyphs;

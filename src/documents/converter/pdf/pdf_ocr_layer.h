@@ -9,4 +9,8 @@ namespace seqsplit {
 // "[illegible]". Only numbers and words without the strokes of print are recognized again.
 Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing);
 
+// Rotates the glyphs of `drawing` about the page's center until the lines of its OCR layer are
+// parallel to an axis.
+void DeskewOcrLayer(PdfDrawing& drawing);
+
 }  // namespace seqsplit

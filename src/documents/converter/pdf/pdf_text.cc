@@ -152,6 +152,7 @@ class PageReader {
       if (page.drawing.has_ocr_layer) {
         page.ocr_layer_status =
             VerifyOcrLayer(RenderPage(bytes, {.page_number = page_number}), page.drawing);
+        DeskewOcrLayer(page.drawing);
       }
       return page;
     });

@@ -20,3 +20,7 @@ Returning the PDF's text would lose comments and exact tables. A refusal would a
 White text on a dark RTF shape was also invisible in the export, and was lost. So only runs that contrast with their own background are removed.
 
 **Test.** `tests/documents/test_documents_shapes.py`, in all four formats.
+
+**Clipped and embossed text.** The first version removed every word that was hidden in the export. A signature box thus removed embossed words anywhere in the file,
+and one overflowing line from the middle of a fixed-height cell or text box. A word now counts as covered only inside the bounds of a later fill or image.
+Test: `test_box_elsewhere_removes_neither_embossed_nor_clipped_text`.

@@ -84,3 +84,13 @@ def test_rtf_text_under_a_box_is_omitted():
     box += rb"{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 0}}"
     rtf = rb"{\rtf1\tx2000 {\shp{\*\shpinst" + box + rb"}}{\caps net} $950\tab is the price.\par}"
     assert convert(rtf)["text"].strip() == "is the price."
+
+
+def test_box_elsewhere_removes_neither_embossed_nor_clipped_text():
+    box = rb"\shpleft5000\shptop0\shpright7000\shpbottom280\shpwr3\shpbxcolumn\shpbypara"
+    box += rb"\shpfblwtxt0{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 0}}"
+    row = rb"\trowd\trrh-330\cellx1500\intbl Monthly service charge of $7,700\cell\row\pard "
+    rtf = rb"{\rtf1 " + row + rb"{\shp{\*\shpinst" + box + rb"}}Signed by {\embo Acme}\par}"
+    document = convert(rtf)
+    assert "Monthly service charge of $7,700" in document["text"]
+    assert "Signed by Acme" in document["text"]

@@ -23,11 +23,21 @@ struct RenderedText {
 
 bool IsGraphic(char32_t code) { return u_isgraph(static_cast<UChar32>(code)); }
 
+// A glyph is also hidden if its cell or text box clips it, or if it is embossed in white.
+bool IsPaintedOver(const PdfGlyph& glyph, const PdfDrawing& drawing) {
+  const Rectangle center = glyph.GetCenter();
+  return std::ranges::any_of(drawing.painted_areas, [&](const auto& area) {
+    const auto& [bounds, glyph_count] = area;
+    return glyph.draw_index < glyph_count && bounds.ContainsCenter(center);
+  });
+}
+
 void AppendPageText(PdfDrawing drawing, RenderedText& text) {
-  std::vector<std::pair<PdfGlyph, bool>> glyphs;  // With whether it is hidden.
+  std::vector<std::pair<PdfGlyph, bool>> glyphs;  // With whether a shape hides it.
   glyphs.reserve(drawing.glyphs.size() + drawing.hidden_glyphs.size());
   for (PdfGlyph& glyph : drawing.glyphs) glyphs.emplace_back(std::move(glyph), false);
-  for (PdfGlyph& glyph : drawing.hidden_glyphs) glyphs.emplace_back(std::move(glyph), true);
+  for (const PdfGlyph& glyph : drawing.hidden_glyphs)
+    glyphs.emplace_back(glyph, IsPaintedOver(glyph, drawing));
   std::ranges::stable_sort(glyphs, {}, [](const auto& entry) { return entry.first.draw_index; });
   for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
     while (end < glyphs.size() && AreAdjacent(glyphs[end - 1].first, glyphs[end].first) &&

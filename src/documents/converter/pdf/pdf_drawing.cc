@@ -19,6 +19,22 @@
 namespace seqsplit {
 namespace {
 
+Rectangle GetClipBounds(const GfxState* state) {
+  Rectangle bounds;
+  state->getClipBBox(&bounds.left, &bounds.top, &bounds.right, &bounds.bottom);
+  return bounds;
+}
+
+Rectangle GetPathBounds(GfxState* state) {
+  Rectangle bounds{HUGE_VAL, HUGE_VAL, -HUGE_VAL, -HUGE_VAL};
+  for (int subpath_index = 0; subpath_index < state->getPath()->getNumSubpaths(); ++subpath_index) {
+    const GfxSubpath& subpath = *state->getPath()->getSubpath(subpath_index);
+    for (int index = 0; index < subpath.getNumPoints(); ++index)
+      bounds = bounds.GetUnion(TransformPoint(state, subpath.getX(index), subpath.getY(index)));
+  }
+  return bounds;
+}
+
 class DrawingRecorder : public OutputDev {
  public:
   bool upsideDown() override { return true; }
@@ -67,7 +83,10 @@ class DrawingRecorder : public OutputDev {
   void endActualText(GfxState*) override { glyphs_.EndActualText(); }
 
   void stroke(GfxState* state) override { AddPath(state, /*is_filled=*/false); }
-  void fill(GfxState* state) override { AddPath(state, /*is_filled=*/true); }
+  void fill(GfxState* state) override {
+    RecordPaintedArea(GetPathBounds(state));
+    AddPath(state, /*is_filled=*/true);
+  }
   void eoFill(GfxState* state) override { fill(state); }
 
   void drawImageMask(GfxState* state, Object* reference, Stream* stream, int width, int height,
@@ -109,7 +128,8 @@ class DrawingRecorder : public OutputDev {
 
   // Poppler would otherwise draw a gradient as many strips, which resemble rules.
   bool useShadedFills(int type) override { return type == 2 || type == 3; }
-  bool axialShadedFill(GfxState*, GfxAxialShading*, double, double) override {
+  bool axialShadedFill(GfxState* state, GfxAxialShading*, double, double) override {
+    RecordPaintedArea(GetClipBounds(state));
     drawing_.has_paint_after_image |= !drawing_.images.empty();
     return true;
   }
@@ -128,15 +148,18 @@ class DrawingRecorder : public OutputDev {
   }
 
  private:
+  void RecordPaintedArea(const Rectangle& bounds) {
+    drawing_.painted_areas.emplace_back(bounds, glyphs_.GetGlyphCount());
+  }
+
   void RecordImage(GfxState* state, Object* reference, bool has_binary_mask = false) {
-    Rectangle clip_box;
-    state->getClipBBox(&clip_box.left, &clip_box.top, &clip_box.right, &clip_box.bottom);
     const Rectangle bounds = TransformPoint(state, 0, 0)
                                  .GetUnion(TransformPoint(state, 1, 1))
                                  .GetUnion(TransformPoint(state, 0, 1))
                                  .GetUnion(TransformPoint(state, 1, 0));
     drawing_.images.emplace_back(reference && reference->isRef() ? reference->getRefNum() : -1,
-                                 bounds.GetIntersection(clip_box));
+                                 bounds.GetIntersection(GetClipBounds(state)));
+    RecordPaintedArea(drawing_.images.back().second);
     if (has_binary_mask &&
         drawing_.images.back().second.GetArea() > drawing_.page_box.GetArea() / 2)
       drawing_.foreground_image_indexes.insert(drawing_.images.size() - 1);

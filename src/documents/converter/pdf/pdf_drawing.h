@@ -55,6 +55,8 @@ struct PdfDrawing {
   Rectangle page_box;
   std::vector<PdfGlyph> glyphs;  // In the order of drawing.
   std::vector<PdfGlyph> hidden_glyphs;
+  // The bounds of each fill, gradient and image, with the number of glyphs drawn before it.
+  std::vector<std::pair<Rectangle, size_t>> painted_areas;
   std::vector<Rectangle> rules;
   std::vector<Rectangle> shaded_areas;  // Rectangles with a fill other than white.
   std::vector<Rectangle> field_boxes;

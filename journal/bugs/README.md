@@ -203,6 +203,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A merged PDF cell with a gap was divided without a warning](merged-cell-with-a-gap.md)
 - [Numbers beside full lines were left out as line numbers](numbers-beside-full-lines.md)
 - [A wavy or long strike left deleted text current](wavy-and-long-strikes.md)
+- [A tracked square bracket moved the end of its change](brackets-in-tracked-changes.md)
+- [A changed letter inside a moved clause was not listed](label-inside-a-move.md)
 - [An unrelated paint exposed white text](unrelated-paint-exposed-white-text.md)
 - [A mail that was cut at a line end had no warning](mail-cut-at-a-line-end.md)
 - [Text under the label of another Latin code page had no warning](latin-label-mix-up.md)

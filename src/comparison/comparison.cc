@@ -14,7 +14,7 @@ constexpr size_t kMaxContextWordCount = 40;
 
 struct ChangedSegment {
   AlignedSegment segment;
-  bool is_inside_move = false;
+  bool is_label_of_move = false;  // The moved section's own number, as in "4." or "Article IV".
 };
 
 std::vector<ChangedSegment> ListChangedSegments(const Alignment& alignment) {
@@ -25,7 +25,9 @@ std::vector<ChangedSegment> ListChangedSegments(const Alignment& alignment) {
     result.push_back({segment});
     if (segment.type != SegmentType::kMoveDestination) continue;
     for (const AlignedSegment& inner : alignment.move_segments[segment.move_index]) {
-      if (inner.type != SegmentType::kUnchanged) result.push_back({inner, true});
+      const bool is_label = inner.type == SegmentType::kRenumbered &&
+                            inner.range.new_begin <= segment.range.new_begin + 1;
+      if (inner.type != SegmentType::kUnchanged) result.push_back({inner, is_label});
     }
   }
   return result;
@@ -78,7 +80,7 @@ ChangeType ClassifySegment(const AlignedSegment& segment) {
 bool AreMostWordsEdited(const Alignment& alignment, size_t word_count) {
   constexpr size_t kMinWordCount = 200;
   size_t edited_word_count = 0;
-  for (const auto& [segment, is_inside_move] : ListChangedSegments(alignment)) {
+  for (const auto& [segment, is_label_of_move] : ListChangedSegments(alignment)) {
     if (segment.type == SegmentType::kEdited)
       edited_word_count += segment.range.GetOldSize() + segment.range.GetNewSize();
   }
@@ -128,14 +130,14 @@ Result<ComparisonReport> Comparison::BuildReport() const {
   const WordSpan new_words = new_document_.words;
   const std::vector<ChangedSegment> segments = ListChangedSegments(alignment_);
   std::set<std::pair<uint32_t, uint32_t>> renumbered_keys;
-  for (const auto& [segment, is_inside_move] : segments) {
+  for (const auto& [segment, is_label_of_move] : segments) {
     if (segment.type == SegmentType::kRenumbered)
       renumbered_keys.emplace(old_words[segment.range.old_begin].key,
                               new_words[segment.range.new_begin].key);
   }
   ComparisonReport report{.warnings = warnings_};
-  for (const auto& [segment, is_inside_move] : segments) {
-    if (is_inside_move && segment.type == SegmentType::kRenumbered) continue;
+  for (const auto& [segment, is_label_of_move] : segments) {
+    if (is_label_of_move) continue;
     const RangePair& range = segment.range;
     const WordSpan removed = old_words.subspan(range.old_begin, range.GetOldSize());
     const WordSpan added = new_words.subspan(range.new_begin, range.GetNewSize());

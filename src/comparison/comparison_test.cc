@@ -104,6 +104,25 @@ TEST(ComparisonTest, ReportsAnEditInsideAMovedSection) {
             "Tenant shall *not* repair the roof and the outer walls of the building.");
 }
 
+TEST(ComparisonTest, ReportsAChangedLabelInsideAMovedClause) {
+  const std::string unmoved_text =
+      "Tenant pays the rent on the first day of each month, by transfer to Landlord.\n"
+      "This lease runs for five years from the date on which both parties have signed it.\n";
+  const auto format_clause = [](char rating) {
+    return fmt::format(
+        "Each insurer must have this rating: ({}) or better from one of the agencies.\n", rating);
+  };
+  EXPECT_THAT(DescribeChanges(format_clause('A') + unmoved_text, unmoved_text + format_clause('B')),
+              ElementsAre(HasSubstr("moved: "), HasSubstr("(A) -> (B)")));
+}
+
+TEST(ComparisonTest, LetterWithoutAListItemIsNoLabel) {
+  for (const std::string suffix : {"", ".", "\nTenant pays."}) {
+    EXPECT_THAT(DescribeChanges("Selected option: (a)" + suffix, "Selected option: (b)" + suffix),
+                ElementsAre("replaced: (a) -> (b)"));
+  }
+}
+
 TEST(ComparisonTest, FindsEditsInTextWithoutUniquePhrases) {
   std::string old_text;
   std::string new_text;

@@ -1,6 +1,7 @@
 #include "comparison/document_outline.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "documents/document.h"
 #include "selection/section_index.h"
@@ -9,6 +10,8 @@
 
 namespace seqsplit {
 namespace {
+
+constexpr size_t kEscapedBracketByteCount = std::string_view("［").size();
 
 // `heading.text` is a sentence or a line, which can hold several headings.
 SectionStart LocateHeading(std::string_view text, const SectionReference& heading) {
@@ -24,18 +27,47 @@ SectionStart LocateHeading(std::string_view text, const SectionReference& headin
   return {heading.label, heading.text.begin(), match ? (*match)[1] : heading.text};
 }
 
+// The converter puts a space beside each tracked change, also in "(60)" and before a comma. Removes
+// such spaces from the end of `prefix`, which precedes `suffix`.
+void RemoveNotationSpaces(std::string& prefix, std::string_view suffix) {
+  static const TextPattern kClosingPunctuation(R"(^(?:[]),;:]|］|\.(?!\d)))");
+  const size_t last_index = prefix.find_last_not_of(' ');
+  if (last_index != std::string::npos &&
+      (prefix[last_index] == '(' || prefix[last_index] == '[' ||
+       kClosingPunctuation.OccursIn(suffix.substr(0, kEscapedBracketByteCount))))
+    prefix.resize(last_index + 1);
+}
+
 }  // namespace
 
 std::string ExtractCurrentText(std::string_view text) {
   std::string padded_text = AcceptChanges(text);
   ExtractComments(padded_text);
   std::string current_text;
+  const std::vector<std::string_view> insertions = ListInsertions(text);
+  const auto is_inserted = [&](const char* position) {
+    const auto insertion = std::ranges::upper_bound(insertions, position, {}, std::ranges::end);
+    return insertion != insertions.end() && insertion->begin() <= position;
+  };
   bool is_in_notation = false;
+  bool follows_notation = false;
   for (size_t offset = 0; offset < text.size(); ++offset) {
     const char byte = text[offset];
     const bool is_removed = padded_text[offset] != byte || (is_in_notation && byte == ' ');
     is_in_notation = is_removed && byte != ']';
-    if (!is_removed || byte == kPageBreak) current_text += byte;
+    if (is_removed && byte != kPageBreak) {
+      follows_notation = true;
+      continue;
+    }
+    const std::string_view suffix = text.substr(offset);
+    if (byte != ' ' && std::exchange(follows_notation, false))
+      RemoveNotationSpaces(current_text, suffix);
+    if ((suffix.starts_with("［") || suffix.starts_with("］")) && is_inserted(suffix.begin())) {
+      current_text += suffix.starts_with("［") ? '[' : ']';
+      offset += kEscapedBracketByteCount - 1;
+    } else {
+      current_text += byte;
+    }
   }
   return current_text;
 }

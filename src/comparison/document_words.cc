@@ -20,7 +20,8 @@ const std::map<int32_t, std::string_view>& GetTypographicEquivalents() {
       {U'‘', "'"},  {U'’', "'"},     {U'“', "\""},    {U'”', "\""},    {U'‐', "-"},
       {U'‑', "-"},  {U'–', "-"},     {U'−', "-"},     {U'ﬀ', "ff"},    {U'ﬁ', "fi"},
       {U'ﬂ', "fl"}, {U'ﬃ', "ffi"},   {U'ﬄ', "ffl"},   {U'●', "•"},     {U'▪', "•"},
-      {U'◦', "•"},  {U'\u00AD', ""}, {U'\u200B', ""}, {U'\u2060', ""}, {U'\uFEFF', ""}};
+      {U'◦', "•"},  {U'\u00AD', ""}, {U'\u200B', ""}, {U'\u2060', ""}, {U'\uFEFF', ""},
+      {U'［', "["}, {U'］', "]"}};
   return kEquivalents;
 }
 
@@ -137,7 +138,12 @@ void MarkLabels(std::span<ComparedWord> words, const DocumentOutline& outline) {
       const bool follows_conjunction =
           index > 0 && words[index - 1].starts_clause &&
           (words[index - 1].text == "and" || words[index - 1].text == "or");
-      word.is_label = follows_conjunction || word.starts_clause;
+      const bool ends_clause = index + 1 == words.size() ||
+                               words[index + 1].separator == Separator::kParagraph ||
+                               std::string_view(".,;").contains(words[index + 1].text);
+      // In "Selected option: (a)", no list item follows.
+      word.is_label = (follows_conjunction || word.starts_clause) &&
+                      (!ends_clause || word.separator == Separator::kParagraph);
       // "(30)" can be an amount, unless it continues a count and precedes a word.
       if (word.is_label && word.text[1] <= '9') {
         const int number = std::stoi(std::string(word.text.substr(1)));

@@ -1,13 +1,20 @@
 """`compare` and `check` as commands, as routes and on the page, with files of several formats."""
 
 import json
+import re
 import subprocess
 import zipfile
 from xml.etree import ElementTree
 
 import jsonschema
 from api_support import SAMPLES_DIRECTORY, create_key, create_openai_client
-from document_support import WORD_NAMESPACE, export_with_libreoffice
+from document_support import (
+    WORD_NAMESPACE,
+    build_docx,
+    build_paragraph,
+    build_run,
+    export_with_libreoffice,
+)
 from local_cluster import BINARY_PATH
 
 REPAIRS = "Repairs. Tenant shall repair the roof and the outer walls of the building."
@@ -67,6 +74,35 @@ def read_revised_text(path, *omitted_revisions):
 def assert_redline_has_both_versions(path):
     assert read_revised_text(path, "ins", "moveTo") == OLD_TEXT
     assert read_revised_text(path, "del", "moveFrom") == NEW_TEXT
+
+
+def test_word_file_with_tracked_changes_equals_its_accepted_text(tmp_path):
+    """In each paragraph, "<...>" is a tracked deletion and "{...}" is a tracked insertion."""
+    paragraphs = [
+        "Tenant shall <[>not<]> sublet.",
+        "Tenant may <[>never] assign.",
+        "Rent is {[}500{]} a month.",
+        "Tenant insures. <[Landlord repairs. Landlord paints.] >Tenant cleans.",
+        "Pay <[within [30] days] >by transfer.",
+        "Notice takes <thirty>{sixty} (<30>{60}) days<,>{;} as in Section 4(<a>{b}).",
+        "The fee is $<500>{600}, plus <1>{.5}% of sales.",
+    ]
+
+    def build_tracked_run(text):
+        tag = {"<": "del", "{": "ins"}.get(text[0])
+        return f"<w:{tag}>{build_run(text[1:-1])}</w:{tag}>" if tag else build_run(text)
+
+    body = "".join(
+        build_paragraph(*map(build_tracked_run, re.findall("<.*?>|{.*?}|[^<{]+", paragraph)))
+        for paragraph in paragraphs
+    )
+    accepted_text = re.sub("<.*?>|[{}]", "", "\n".join(paragraphs))
+    old_path, new_path = tmp_path / "accepted.txt", tmp_path / "tracked.docx"
+    old_path.write_text(accepted_text)
+    new_path.write_bytes(build_docx(body))
+    report = compare_files(old_path, new_path, "--output", tmp_path / "redline.docx")
+    assert summarize_changes(report) == []
+    assert read_revised_text(tmp_path / "redline.docx") == accepted_text
 
 
 def test_word_file_and_pdf_differ_only_in_the_edit(tmp_path):

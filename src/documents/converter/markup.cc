@@ -197,6 +197,24 @@ ChangedText WidenChanges(const ChangedText& input) {
   return result;
 }
 
+// Writes each square bracket as a fullwidth one, except those of an innermost pair. Any other would
+// move the end of the notation around `text`.
+std::string EscapeBrackets(std::string_view text) {
+  std::string result;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] != '[') {
+      result += text[index] == ']' ? "］" : text.substr(index, 1);
+    } else if (const size_t next_index = text.find_first_of("[]", index + 1);
+               next_index != std::string_view::npos && text[next_index] == ']') {
+      result += text.substr(index, next_index - index + 1);
+      index = next_index;
+    } else {
+      result += "［";
+    }
+  }
+  return result;
+}
+
 void AppendChange(std::string& output, std::string_view label, std::string_view text) {
   for (size_t begin = 0, end = 1; begin < text.size(); begin = end++) {
     if (kWhiteSpace.contains(text[begin])) {
@@ -208,7 +226,7 @@ void AppendChange(std::string& output, std::string_view label, std::string_view 
       ++end;
     }
     if (!output.empty() && !kWhiteSpace.contains(output.back())) output += ' ';
-    output += fmt::format("[{}: {}]", label, text.substr(begin, end - begin));
+    output += fmt::format("[{}: {}]", label, EscapeBrackets(text.substr(begin, end - begin)));
   }
 }
 

@@ -255,6 +255,9 @@ TEST(ExecutorTest, DecodeDoesNotOutrunTheConsumerOfItsEvents) {
   executor.Submit(StartTask{1, BuildHeader(BuildPlan({10}), kTokenCount), {0, 10}, {}, true});
   int released_count = 0;
   while (!has_ended) {
+    // Without this wait, a slow host would stay below the limit even if nothing enforced it.
+    while (!has_ended && event_count - released_count <= Executor::kMaxRetainedEventCount)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
     const int retained_count = event_count - released_count;
     // The last stage can add a step's tokens and a block's chunks.

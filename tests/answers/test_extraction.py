@@ -80,6 +80,10 @@ def test_every_format_gets_a_row_and_a_second_run_reads_only_changed_files(clust
     assert "1/1 files" in second_result.stderr
     assert read_csv_rows(documents.parent / "extracted.csv").items() > rows.items()
 
+    answer_count = count_answers(cluster)
+    extract_fields(cluster, documents)
+    assert count_answers(cluster) == answer_count
+
 
 def test_row_without_values_has_a_warning(cluster, documents):
     (documents / "lease.txt").write_text("Lease")

@@ -1,6 +1,5 @@
 """Lists, large records and erasure, on real nodes."""
 
-import itertools
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -88,11 +87,10 @@ def test_list_says_whether_absent_nodes_can_hide_records(start_cluster):
 def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_cluster):
     cluster = start_cluster(node_count=7)
     founder = cluster.nodes[0]
-    for index in itertools.count():
+    for index in range(120):
         headers = {"Idempotency-Key": f"key-{index}"}
-        first_id = cluster.nodes[5].request_json(CHAT_PATH, build_chat_body(), headers=headers)[
-            "id"
-        ]
+        gateway = cluster.nodes[1 + index % 6]
+        first_id = gateway.request_json(CHAT_PATH, build_chat_body(), headers=headers)["id"]
 
         def list_holders(response_id=first_id):
             holders = [node for node in cluster.nodes if has_copy(node, response_id)]
@@ -101,6 +99,7 @@ def test_key_gets_no_second_response_while_all_its_copies_are_absent(start_clust
         holders = wait_until(list_holders)
         if founder not in holders:
             break
+    assert founder not in holders
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for node in holders:
             node.send_signal(signal_number)

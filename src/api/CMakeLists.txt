@@ -2,7 +2,7 @@ find_package(prometheus-cpp REQUIRED)
 seqsplit_add_module(api WITH_SUBDIRECTORIES
                     DEPENDS seqsplit_base seqsplit_citations seqsplit_cluster seqsplit_documents
                             seqsplit_plan seqsplit_selection seqsplit_grammar seqsplit_tokenizer
-                            seqsplit_directory seqsplit_http_client seqsplit_library seqsplit_search
+                            seqsplit_directory seqsplit_http_client seqsplit_library seqsplit_search seqsplit_audit
                             Boost::headers nlohmann_json::nlohmann_json
                             OpenSSL::SSL prometheus-cpp::core spdlog::spdlog)
 target_link_libraries(seqsplit_api PUBLIC seqsplit_comparison seqsplit_exports seqsplit_reviews)

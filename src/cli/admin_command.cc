@@ -169,11 +169,11 @@ Result<json> ParseAssignments(const std::vector<std::string>& assignments) {
 
 CommandAction DefineSettings(CLI::App& parser) {
   const auto assignments = std::make_shared<std::vector<std::string>>();
-  CLI::Option* assignments_option =
-      parser.add_option("assignments", *assignments,
-                        "Any of deadline_ms=N, accuracy_floor=F, selection_floor=F|none, "
-                        "retention_days=N, time_zone=NAME, allowed_origins=URL,...|none, "
-                        "calibration=built-in|measured|none|DIRECTORY|FILE");
+  CLI::Option* assignments_option = parser.add_option(
+      "assignments", *assignments,
+      "Any of deadline_ms=N, accuracy_floor=F, selection_floor=F|none, "
+      "retention_days=N, audit_retention_days=N, time_zone=NAME, allowed_origins=URL,...|none, "
+      "calibration=built-in|measured|none|DIRECTORY|FILE");
   const auto* is_json = parser.add_flag("--json")->description("Print JSON");
   const auto* is_table = parser.add_flag("--table")
                              ->description("Print the calibration table in use")

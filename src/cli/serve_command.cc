@@ -10,6 +10,7 @@
 #include "api/http/http_server.h"
 #include "api/people/api_key.h"
 #include "api/requests/schema_trial.h"
+#include "audit/audit_log.h"
 #include "cli/command.h"
 #include "cli/credential_file.h"
 #include "cli/node_options.h"
@@ -99,8 +100,11 @@ void StartShutdownTimer() {
 Result<NodeExit> RunNode(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
   if (settings.IsWorker()) return RunWorkerNode(settings);
-  SEQSPLIT_ASSIGN_OR_RETURN(HttpServerSettings http, BuildHttpSettings(options));
+  SEQSPLIT_ASSIGN_OR_RETURN(const HttpServerSettings configured_http, BuildHttpSettings(options));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(settings));
+  HttpServerSettings http = configured_http;  // Its audit log must not outlive `node`.
+  http.audit_log =
+      std::make_shared<AuditLog>(node->GetService(), settings.node_id, SEQSPLIT_VERSION);
   http.model_name = node->GetModelName();
   http.model_shape = node->GetModel().config.shape;
   http.context_token_limit = node->GetModel().config.shape.max_position_count;
@@ -120,7 +124,8 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
       const std::unique_ptr<HttpServer> server,
       HttpServer::Start(http, node->GetService(), node->GetModel().tokenizer));
   spdlog::info("serving at {}", options.GetUrl());
-  const Result<NodeExit> exit = node->Run([&] { return server->HasOpenRequest(); });
+  const Result<NodeExit> exit =
+      node->Run([&] { return server->HasOpenRequest() || http.audit_log->ContinueFlush(); });
   if (exit != NodeExit::kRestartNeeded) StartShutdownTimer();
   return exit;
 }

@@ -209,11 +209,27 @@ struct MergeCall {
   std::shared_ptr<const MergeRequest> request;
 };
 
+// Writes AUDIT entries of the catalog; see audit_keys.h. This node's catalog has them at once, so
+// they are as durable as any change that it confirms later. Event: ChangeApplied, once a majority
+// has synced them.
+struct WriteAuditCall {
+  std::vector<WriteRegistryCall> writes;
+};
+
+// Reads AUDIT entries. Fails with kUnavailable unless this node holds its lease. Event: AuditRead.
+struct ReadAuditCall {
+  std::string key_prefix;
+};
+
+// A WriteAuditCall with the usage totals that this gateway has not saved yet.
+struct SaveUsageCall {};
+
 using ClientCall =
     std::variant<GenerateCall, ResumeCall, PrefillCall, ReadRecordCall, CancelCall, DeleteCall,
                  ListRecordsCall, WriteRegistryCall, ChangeRegistryCall, ReadRegistryCall,
                  ReadStatusCall, PauseFlexCall, RetainRecordCall, AcceptRecordLossCall, MergeCall,
-                 ExportCall, StoreBlobCall, SelectStoredContextsCall>;
+                 ExportCall, StoreBlobCall, SelectStoredContextsCall, WriteAuditCall, ReadAuditCall,
+                 SaveUsageCall>;
 
 enum class RecordState : uint8_t { kInProgress, kCompleted, kCancelled };
 
@@ -286,6 +302,12 @@ struct RegistryRead {
   int64_t cluster_time_ms = 0;  // Set for a call with requires_lease and no requires_confirmation.
 };
 
+struct AuditRead {
+  RegistryEntries entries;
+  std::vector<NodeId> member_nodes;
+  bool is_first_storage_node = false;  // This node has the lowest ID of those that it reaches.
+};
+
 struct StatusRead {
   bool is_ready = false;        // A GenerateCall could be admitted if the cluster were idle.
   std::string json;             // The body of `GET /v1/cluster`.
@@ -315,7 +337,7 @@ struct CallFailed {
 using ClientEvent =
     std::variant<StreamOpened, TokensCommitted, StreamEnded, PrefillAdvanced, PrefillCompleted,
                  RecordRead, RecordsListed, ChangeApplied, RegistryRead, StatusRead, BatchMerged,
-                 PageExported, StoredContextsListed, CallFailed>;
+                 PageExported, StoredContextsListed, AuditRead, CallFailed>;
 
 // Returns whether `event` is the last one of its call.
 inline bool IsFinalEvent(const ClientEvent& event) {

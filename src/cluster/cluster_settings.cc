@@ -132,7 +132,7 @@ Result<std::string> EncodeSetting(const std::string& key, const json& value,
     if (value.is_null()) return FormatSortableNumber(kInfinity);
     return EncodeNumber(key, value, 0, 1, ", or null to read every document whole");
   }
-  if (key == "retention_days") {
+  if (key == "retention_days" || key == "audit_retention_days") {
     if (value == 0) return FormatSortableNumber(kInfinity);
     return EncodeNumber(key, value, kMinRetentionDays, kMaxRetentionDays, ", or 0 for no expiry");
   }
@@ -145,7 +145,8 @@ Result<std::string> EncodeSetting(const std::string& key, const json& value,
   if (key == "calibration") return EncodeCalibration(value, model);
   return MakeError(ErrorCode::kInvalidArgument,
                    "\"{:.64}\" is not a setting; the settings are deadline_ms, accuracy_floor, "
-                   "selection_floor, retention_days, time_zone, allowed_origins and calibration",
+                   "selection_floor, retention_days, audit_retention_days, time_zone, "
+                   "allowed_origins and calibration",
                    key);
 }
 
@@ -275,6 +276,8 @@ Status ApplySettingEntry(const std::string& registry_key, const std::string& val
     settings.selection_floor = number <= 1 ? std::optional(number) : std::nullopt;
   } else if (key == "retention_days" && number >= 0) {
     settings.retention_days = ConvertRetentionDays(number);
+  } else if (key == "audit_retention_days" && number >= 0) {
+    settings.audit_retention_days = ConvertRetentionDays(number);
   } else {
     return MakeError(ErrorCode::kDataCorrupt, "the registry entry {} is not a valid setting",
                      registry_key);
@@ -283,12 +286,15 @@ Status ApplySettingEntry(const std::string& registry_key, const std::string& val
 }
 
 json FormatSettingsJson(const ClusterSettings& settings) {
-  const double days = settings.retention_days;
+  const auto format_days = [](double days) {
+    return days == std::round(days) ? json(std::lround(days)) : json(days);
+  };
   const std::string origins = fmt::to_string(fmt::join(settings.allowed_origins, ","));
   return {{"deadline_ms", settings.deadline / std::chrono::milliseconds(1)},
           {"accuracy_floor", settings.accuracy_floor},
           {"selection_floor", settings.selection_floor ? json(*settings.selection_floor) : json()},
-          {"retention_days", days == std::round(days) ? json(std::lround(days)) : json(days)},
+          {"retention_days", format_days(settings.retention_days)},
+          {"audit_retention_days", format_days(settings.audit_retention_days)},
           {"time_zone", settings.time_zone},
           {"allowed_origins", origins.empty() ? json() : json(origins)},
           {"calibration", settings.calibration_source}};

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/audit_keys.h"
 #include "cluster/client_call.h"
 #include "plan/calibration.h"
 
@@ -36,6 +37,7 @@ struct ClusterSettings {
   double retention_days = 30;                // 0 keeps records until they are deleted.
   std::string time_zone = "UTC";             // See GetUtcOffset.
   std::vector<std::string> allowed_origins;  // For CORS, in addition to the nodes' own.
+  double audit_retention_days = kDefaultAuditRetentionDays;  // 0 keeps every entry.
   // One of kCalibrationNames, or "uploaded".
   std::string calibration_source{kBuiltInCalibration};
   CalibrationTable calibration;  // It has no steps if the model has no table.
@@ -45,7 +47,8 @@ struct ClusterSettings {
   Duration GetRetentionPeriod() const;
 };
 
-// Returns the period in a value of kRetentionSettingKey. 0 is unlimited.
+// Returns the period in a value of kRetentionSettingKey or kAuditRetentionSettingKey. 0 is
+// unlimited.
 Duration DecodeRetentionPeriod(const std::string& value);
 
 // Returns how long cached data that no request uses is kept. A `retention_period` of 0 is

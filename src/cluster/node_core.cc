@@ -112,8 +112,11 @@ struct NodeCore::Components {
 
   void HandleSessionMessage(const NodeId& sender, const wire::SessionMessage& message,
                             SharedBytes attachment) {
-    if (message.has_request_summary())
-      request_log.AddSummary(sender, message.request_summary(), session.GetTime());
+    if (message.has_request_summary()) {
+      const wire::RequestSummary& summary = message.request_summary();
+      const UsageCounts counts = request_log.AddSummary(sender, summary, session.GetTime());
+      usage_totals.AddCounts(sender, summary.principal(), counts, session.GetTime());
+    }
     if (message.has_holdings_query()) AnswerHoldingsQuery(sender, message.holdings_query());
     scheduler.HandleMessage(sender, message);
     gateway.HandleMessage(sender, message);
@@ -151,6 +154,7 @@ struct NodeCore::Components {
                    [&](SelectStoredContextsCall& call) {
                      worker.HandleSelectStoredContextsCall(call_id, call);
                    },
+                   [&](SaveUsageCall&) { SaveUsage(call_id); },
                    [&](ReadStatusCall& call) {
                      core.outbox.client_events.emplace_back(call_id, ReadStatus(call));
                    },
@@ -161,6 +165,13 @@ struct NodeCore::Components {
                    },
                    [&](auto&) { replication.HandleCall(call_id, started.call); }},
         started.call);
+  }
+
+  void SaveUsage(CallId call_id) {
+    usage_totals.DropStaleCounts(session.GetTime());
+    WriteAuditCall call;
+    if (replication.HasLease()) call.writes = usage_totals.TakeWrites();
+    replication.HandleCall(call_id, call);
   }
 
   void HandleInput(CallClosed closed) {
@@ -300,10 +311,9 @@ struct NodeCore::Components {
     status["span_file_bytes"] = worker.GetFiles().CountBytes();
     status["span_file_written_bytes"] = worker.GetFiles().CountWrittenBytes();
     status["stored_context_bytes"] = worker.GetFiles().CountStoredContextBytes();
-    status["totals"] = request_log.FormatTotals();
     if (call.includes_requests) {
       status["requests"] = request_log.FormatRequests();
-      status["totals_by_person"] = request_log.FormatTotalsByPerson();
+      status.update(usage_totals.FormatTotals(replication.ListAuditValues(kUsageKeyPrefix)));
     }
     return {is_ready, status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
             FindContextLimit()};
@@ -316,6 +326,8 @@ struct NodeCore::Components {
   Replication replication;
   SessionContext session;
   RequestLog request_log;
+  UsageTotals usage_totals{session.view.self,
+                           std::bind_front(&Replication::FindAuditValue, &replication)};
   Scheduler scheduler;
   Worker worker;
   Gateway gateway;

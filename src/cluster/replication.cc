@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/catalog/audit_calls.h"
 #include "cluster/catalog/confirmed_reads.h"
 #include "cluster/catalog/identity_check.h"
 #include "cluster/catalog/quorum_responder.h"
@@ -96,6 +97,7 @@ struct Replication::Components {
   void Poll() {
     if (evaluated_sequence != context.store.GetStatus().sequence()) UpdateLease();
     reconfiguration.Poll();
+    audit_calls.Poll();
     calls.Poll();
     merge_calls.Poll();
     ApplyDeletions();
@@ -129,6 +131,7 @@ struct Replication::Components {
   RecordCalls calls;
   MergeCalls merge_calls;
   ExportCalls export_calls{context};
+  AuditCalls audit_calls{{context, sync, lease}};
   std::vector<std::string> new_purges;
   uint64_t evaluated_sequence =
       0;  // Of the status, and so the configuration, that the lease assumes.
@@ -302,6 +305,10 @@ void Replication::HandleCall(CallId call_id, const ClientCall& call) {
     components_->merge_calls.Start(call_id, *merge);
   } else if (const auto* export_call = std::get_if<ExportCall>(&call)) {
     components_->export_calls.Start(call_id, *export_call);
+  } else if (const auto* audit_write = std::get_if<WriteAuditCall>(&call)) {
+    components_->audit_calls.StartWrite(call_id, *audit_write);
+  } else if (const auto* audit_read = std::get_if<ReadAuditCall>(&call)) {
+    components_->audit_calls.AnswerRead(call_id, *audit_read);
   } else {
     components_->calls.Start(call_id, call);
   }
@@ -323,6 +330,16 @@ std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntrie
 
 uint64_t Replication::GetRegistryRevision() const {
   return components_->context.catalog.GetRegistryRevision();
+}
+
+RegistryEntries Replication::ListAuditValues(const std::string& key_prefix) const {
+  return seqsplit::ListAuditValues(components_->context.catalog, key_prefix);
+}
+
+std::string Replication::FindAuditValue(const std::string& key) const {
+  const wire::CatalogEntry* entry =
+      components_->context.catalog.Find(wire::CatalogEntry::AUDIT, key);
+  return entry != nullptr ? entry->value() : "";
 }
 
 bool Replication::IsDeleted(const std::string& response_id) const {

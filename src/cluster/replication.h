@@ -58,7 +58,8 @@ class Replication : public RecordService {
 
   // Serves ReadRecordCall, CancelCall, DeleteCall, ListRecordsCall and the calls on
   // the registry, and ignores other calls. Each gets exactly one event unless it is closed. It
-  // also serves ExportCall, RetainRecordCall and AcceptRecordLossCall.
+  // also serves ExportCall, WriteAuditCall, ReadAuditCall, RetainRecordCall and
+  // AcceptRecordLossCall.
   void HandleCall(CallId call_id, const ClientCall& call);
   void CloseCall(CallId call_id);
 
@@ -67,6 +68,10 @@ class Replication : public RecordService {
       const std::string& key_prefix) const;
   // Increases with each change of the registry.
   uint64_t GetRegistryRevision() const;
+
+  // These two read AUDIT entries, with or without a lease. An absent entry has an empty value.
+  RegistryEntries ListAuditValues(const std::string& key_prefix) const;
+  std::string FindAuditValue(const std::string& key) const;
 
   bool IsDeleted(const std::string& response_id) const;
   bool IsPurged(const std::string& principal) const;

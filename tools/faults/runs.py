@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from loadgen.documents import Document, resize_documents
 from testbed import Testbed, TestbedError
 
+from faults.audit_log import record_audit_log
 from faults.auditor import Auditor
 from faults.injection import Injector, wait_for_reply
 from faults.recorder import FAILOVER_TIMEOUT_S, Recorder
@@ -73,6 +74,7 @@ def run_workload(
     if measures_leaks:
         time.sleep(IDLE_DELAY_S)
         write_idle_samples(recorder)
+    record_audit_log(recorder)
     recorder.revoke_keys()
     if has_auditor:
         write_purged_samples(recorder)

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "api/audit/request_audit.h"
 #include "api/people/authentication.h"
 #include "selection/selection_service.h"
 
@@ -216,6 +217,7 @@ class Delivery {
     if (is_new_request_ && answer_->GetTokenCount() == 0) {
       const std::chrono::duration<double> elapsed = Clock::now() - context_.last_byte_time;
       metrics.first_token_seconds.Observe(elapsed.count());
+      LogFileReads(context_);
     }
     metrics.delivered_tokens.Increment();
     answer_->AppendToken(std::move(token));

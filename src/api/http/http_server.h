@@ -18,6 +18,7 @@ class Registry;
 
 namespace seqsplit {
 
+class AuditLog;
 class Library;
 class SearchService;
 class SelectionService;
@@ -74,6 +75,7 @@ struct HttpServerSettings {
   std::shared_ptr<SelectionService> selection;             // Not null.
   std::shared_ptr<Library> library;       // The routes of matters and files need it.
   std::shared_ptr<SearchService> search;  // The search routes and the file_search tool need it.
+  std::shared_ptr<AuditLog> audit_log;    // If it is null, nothing is logged.
   std::vector<AdminRoute> admin_routes;
   // For the backup routes. They can block. The argument is the client's IP address.
   std::function<bool(const std::string&)> is_backup_client = [](const auto&) { return false; };

@@ -6,6 +6,7 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <typeinfo>
 
+#include "api/audit/request_audit.h"
 #include "api/comparison/comparison_routes.h"
 #include "api/comparison/export_routes.h"
 #include "api/library/library_access.h"
@@ -220,11 +221,16 @@ Awaitable<void> SendResponse(const RequestContext& context, HttpResponse respons
 std::vector<Route> BuildRoutes(const HttpServerSettings& settings) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
-       {BuildGenerationRoutes(), BuildRecordRoutes(), BuildSourceRoutes(), BuildPromptRoutes(),
-        BuildDocumentRoutes(), BuildFileRoutes(), BuildMatterRoutes(), BuildMatterFileRoutes(),
-        BuildMemberRoutes(), BuildSearchRoutes(), BuildEmbeddingRoutes(), BuildStatusRoutes(),
-        BuildPageRoutes(), BuildMergeRoutes(), BuildBackupRoutes(), BuildExportRoutes(),
-        BuildComparisonRoutes(), BuildReviewRoutes(), BuildAdminRoutes(settings.admin_routes)}) {
+       {BuildGenerationRoutes(), BuildRecordRoutes(),
+        BuildSourceRoutes(),     BuildPromptRoutes(),
+        BuildDocumentRoutes(),   BuildFileRoutes(),
+        BuildMatterRoutes(),     BuildMatterFileRoutes(),
+        BuildMemberRoutes(),     BuildSearchRoutes(),
+        BuildEmbeddingRoutes(),  BuildStatusRoutes(),
+        BuildPageRoutes(),       BuildMergeRoutes(),
+        BuildBackupRoutes(),     BuildAuditRoutes(),
+        BuildExportRoutes(),     BuildComparisonRoutes(),
+        BuildReviewRoutes(),     BuildAdminRoutes(settings.admin_routes)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;
@@ -311,8 +317,12 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
         co_await AuthorizeRequest(route, context, /*requires_confirmation=*/true));
   }
 
+  RequestAudit audit(route, context);
+  co_await audit.LogStart();
   auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect());
-  if (outcome.index() != 0) co_return MakeApiError(kClientLeftStatus, "client_left", "");
+  if (outcome.index() != 0) outcome.emplace<0>(MakeApiError(kClientLeftStatus, "client_left", ""));
+  const ApiStatus audit_status = co_await audit.LogResult(std::get<0>(outcome));
+  if (!audit_status) co_return std::unexpected(audit_status.error());
   co_return std::get<0>(std::move(outcome));
 }
 

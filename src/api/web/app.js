@@ -1,5 +1,6 @@
 // Sign-in, and the view that the URL's fragment selects.
 
+import { showAuditLog } from "./audit_log.js";
 import { ClusterClient } from "./client.js";
 import { showComparison } from "./comparison_view.js";
 import { Conversation } from "./conversation.js";
@@ -121,7 +122,7 @@ function parseHash() {
 async function showView() {
   const { matterId, parts } = parseHash();
   const [name, id, recordId, mode] = parts;
-  const views = account.admin ? ["records", "dashboard", "keys"] : ["records"];
+  const views = account.admin ? ["records", "dashboard", "audit", "keys"] : ["records"];
   if (account.directory_username) views.push("credentials");
   views.push("reviews");
   views.push("matters", "compare");
@@ -142,6 +143,7 @@ async function showView() {
   const { signal } = (viewController = new AbortController());
   if (view === "compare") showComparison(getElement("compare-view"), client, signal);
   if (view === "dashboard") runDashboard(client, signal);
+  if (view === "audit") showAuditLog(client, signal);
   if (view === "keys") showKeys(client, account.person_id);
   if (view === "credentials") showCredentials(client, account);
   if (view === "matters") (matterId ? showMatter : showMatterList)(getElement("matters-view"), client, account, signal);

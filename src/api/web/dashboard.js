@@ -48,7 +48,7 @@ const REQUEST_HEADINGS = [
 
 // Whether a request's details are shown. Without an entry, only those of the newest request are.
 const expandedStates = new Map();
-const personNames = new Map();
+const personNames = new Map([["matters", "Conversations in matters"]]);
 
 /** Refreshes the dashboard until `signal` aborts. */
 export async function runDashboard(client, signal) {
@@ -70,14 +70,14 @@ export async function runDashboard(client, signal) {
 async function readMissingNames(client, personIds) {
   if (personIds.every((id) => personNames.has(id))) return;
   const people = await client.requestJson("GET", "/v1/admin/people");
-  for (const id of personIds) personNames.set(id, "(deleted)");
+  for (const id of personIds) personNames.set(id, personNames.get(id) ?? "(deleted)");
   for (const { id, name } of people.data) personNames.set(id, name);
 }
 
 function renderCluster(cluster) {
   const weights = cluster.weight_agreement;
   getElement("cluster-summary").textContent =
-    `As ${cluster.self} sees the cluster, since it started · ${cluster.model} · deadline ` +
+    `As ${cluster.self} sees the cluster · ${cluster.model} · deadline ` +
     `${formatDuration(cluster.deadline_ms)} · ` +
     `token agreement floor ${formatPercent(cluster.accuracy_floor)}` +
     (weights

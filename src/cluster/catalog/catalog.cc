@@ -225,6 +225,21 @@ std::vector<std::pair<std::string, std::string>> Catalog::ListRegistry(
   return entries;
 }
 
+std::vector<const wire::CatalogEntry*> Catalog::ListAuditEntries(
+    const std::string& key_prefix) const {
+  constexpr auto kKind = wire::CatalogEntry::AUDIT;
+  const Key first_key(kKind, key_prefix);
+  std::vector<const wire::CatalogEntry*> entries;
+  for (const Bucket& bucket : buckets_) {
+    for (auto item = bucket.entries.lower_bound(first_key); item != bucket.entries.end(); ++item) {
+      const wire::CatalogEntry& entry = item->second.entry;
+      if (entry.kind() != kKind || !entry.key().starts_with(key_prefix)) break;
+      if (!entry.is_tombstone()) entries.push_back(&entry);
+    }
+  }
+  return entries;
+}
+
 void Catalog::AppendBucket(int bucket, uint64_t known_change_count, Entries& output) const {
   for (const auto& [key, held] : buckets_[bucket].entries) {
     if (held.entry.kind() != wire::CatalogEntry::REGISTRY) break;

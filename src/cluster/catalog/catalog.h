@@ -81,6 +81,10 @@ class Catalog {
   std::vector<std::pair<std::string, std::string>> ListRegistry(
       const std::string& key_prefix) const;
 
+  // Returns the AUDIT entries whose keys start with `key_prefix`, without tombstones. The pointers
+  // are valid until the next change.
+  std::vector<const wire::CatalogEntry*> ListAuditEntries(const std::string& key_prefix) const;
+
   // Increases with each change of the registry.
   uint64_t GetRegistryRevision() const { return registry_revision_; }
 

@@ -49,19 +49,24 @@ void ExportCalls::Start(CallId call_id, const ExportCall& call) {
                       MakeError(ErrorCode::kUnavailable, "This node is already serving {} backups.",
                                 kMaxConcurrentPageCount));
   }
-  record_exports_.try_emplace(call_id, context_,
-                              cursor.empty() ? "" : cursor.substr(kRecordCursorPrefix.size()));
+  const std::string after_response_id =
+      cursor.empty() ? "" : cursor.substr(kRecordCursorPrefix.size());
+  PendingPage& pending =
+      record_exports_.try_emplace(call_id, context_, after_response_id).first->second;
+  if (!cursor.empty()) return;
+  for (const wire::CatalogEntry* entry : context_.catalog.ListAuditEntries(""))
+    *pending.page.add_catalog_entries() = *entry;
 }
 
 void ExportCalls::Poll() {
   for (auto entry = record_exports_.begin(); entry != record_exports_.end();) {
-    std::optional<Result<ExportedRecords>> result = entry->second.Poll();
+    std::optional<Result<ExportedRecords>> result = entry->second.records.Poll();
     if (!result) {
       ++entry;
       continue;
     }
     if (Result<ExportedRecords>& exported = *result) {
-      wire::ExportPage page;
+      wire::ExportPage& page = entry->second.page;
       *page.mutable_records() = std::move(exported->records);
       const std::optional<std::string>& last_id = exported->last_response_id;
       page.set_next_cursor(last_id ? std::string(kRecordCursorPrefix) + *last_id
@@ -100,7 +105,8 @@ wire::ExportPage ExportCalls::BuildMarkerPage(int first_bucket) const {
     Catalog::Entries entries;
     context_.catalog.AppendBucket(bucket, /*known_change_count=*/0, entries);
     for (wire::CatalogEntry& entry : entries) {
-      if (entry.kind() == wire::CatalogEntry::REGISTRY) continue;
+      if (entry.kind() == wire::CatalogEntry::REGISTRY || entry.kind() == wire::CatalogEntry::AUDIT)
+        continue;
       byte_count += entry.ByteSizeLong();
       *page.add_catalog_entries() = std::move(entry);
     }

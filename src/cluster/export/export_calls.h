@@ -9,6 +9,8 @@ namespace seqsplit {
 
 // Serves ExportCall. The pages have the records, then the whole registry, then the markers. In that
 // order, they include each record's owner and each marker that was written with a registry entry.
+// The first page also has the AUDIT entries from before the first scan, because a batch of the
+// audit log can move into a record that the scan has passed.
 class ExportCalls {
  public:
   explicit ExportCalls(ReplicationContext& context) : context_(context) {}
@@ -18,12 +20,20 @@ class ExportCalls {
   void Poll();
 
  private:
+  struct PendingPage {
+    PendingPage(ReplicationContext& context, std::string after_response_id)
+        : records(context, std::move(after_response_id)) {}
+
+    RecordExport records;
+    wire::ExportPage page;
+  };
+
   wire::ExportPage BuildRegistryPage() const;
   wire::ExportPage BuildMarkerPage(int first_bucket) const;
   void SendResult(CallId call_id, Result<wire::ExportPage> page);
 
   ReplicationContext& context_;
-  std::map<CallId, RecordExport> record_exports_;
+  std::map<CallId, PendingPage> record_exports_;
 };
 
 }  // namespace seqsplit

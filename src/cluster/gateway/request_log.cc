@@ -92,8 +92,8 @@ json FormatRequest(const NodeId& gateway, const wire::RequestSummary& summary) {
 
 }  // namespace
 
-void RequestLog::AddSummary(const NodeId& gateway, const wire::RequestSummary& summary,
-                            Instant now) {
+UsageCounts RequestLog::AddSummary(const NodeId& gateway, const wire::RequestSummary& summary,
+                                   Instant now) {
   auto found = std::ranges::find_if(requests_, [&](const Request& request) {
     return request.gateway == gateway &&
            request.summary.request_number() == summary.request_number();
@@ -108,11 +108,14 @@ void RequestLog::AddSummary(const NodeId& gateway, const wire::RequestSummary& s
                 .retry_delay = std::max<Duration>(start_time - question->start_time, Duration(0))});
   }
   found->summary = summary;
-  if (summary.kind() == wire::RequestSummary::KIND_NEW && HasOutcome(summary)) CountOutcome(*found);
+  UsageCounts counts;
+  if (summary.kind() == wire::RequestSummary::KIND_NEW && HasOutcome(summary))
+    counts = CountOutcome(*found);
   const auto has_ended = [](const Request& request) { return !request.summary.is_active(); };
   while (std::ranges::count_if(requests_, has_ended) > kMaxEndedRequestCount) {
     requests_.erase(std::ranges::find_if(requests_, has_ended));
   }
+  return counts;
 }
 
 std::shared_ptr<RequestLog::Question> RequestLog::FindOrAddQuestion(
@@ -128,17 +131,23 @@ std::shared_ptr<RequestLog::Question> RequestLog::FindOrAddQuestion(
   return entry->second;
 }
 
-void RequestLog::CountOutcome(const Request& request) {
+UsageCounts RequestLog::CountOutcome(const Request& request) {
   Question& question = *request.question;
-  if (question.outcome == Outcome::kOnTime || question.outcome == Outcome::kLate) return;
+  if (question.outcome == Outcome::kOnTime || question.outcome == Outcome::kLate) return {};
   const wire::RequestSummary& summary = request.summary;
   const bool is_late = request.retry_delay + Duration(summary.first_token_us()) > question.deadline;
   const Outcome outcome = summary.first_token_us() == 0 ? Outcome::kRefused
                           : is_late                     ? Outcome::kLate
                                                         : Outcome::kOnTime;
-  for (Totals* totals : {&totals_, &totals_by_person_[summary.principal()]})
-    totals->AddOutcome(outcome, question.outcome, summary.prompt_token_count());
-  question.outcome = outcome;
+  UsageCounts counts;
+  if (std::exchange(question.outcome, outcome) == Outcome::kRefused) --counts.refused_count;
+  if (outcome == Outcome::kRefused) {
+    ++counts.refused_count;
+  } else {
+    ++(outcome == Outcome::kOnTime ? counts.on_time_count : counts.late_count);
+    counts.prompt_token_count = summary.prompt_token_count();
+  }
+  return counts;
 }
 
 void RequestLog::EndOrphanedRequests(const ClusterView& view) {
@@ -163,31 +172,6 @@ json RequestLog::FormatRequests() const {
     item["is_retried"] = request.attempt_index + 1 < request.question->attempt_count;
   }
   return list;
-}
-
-json RequestLog::FormatTotals() const { return totals_.FormatJson(); }
-
-json RequestLog::FormatTotalsByPerson() const {
-  json people = json::object();
-  for (const auto& [person_id, totals] : totals_by_person_) people[person_id] = totals.FormatJson();
-  return people;
-}
-
-void RequestLog::Totals::AddOutcome(Outcome outcome, Outcome previous, int token_count) {
-  if (previous == Outcome::kRefused) --refused_count;
-  if (outcome == Outcome::kRefused) {
-    ++refused_count;
-    return;
-  }
-  ++(outcome == Outcome::kOnTime ? on_time_count : late_count);
-  prompt_token_count += token_count;
-}
-
-json RequestLog::Totals::FormatJson() const {
-  return {{"on_time_count", on_time_count},
-          {"late_count", late_count},
-          {"refused_count", refused_count},
-          {"prompt_token_count", prompt_token_count}};
 }
 
 }  // namespace seqsplit

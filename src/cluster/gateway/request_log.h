@@ -8,16 +8,17 @@
 #include <string>
 
 #include "cluster/session.pb.h"
+#include "cluster/usage_totals.h"
 #include "cluster/view.h"
 
 namespace seqsplit {
 
-// The latest requests of every gateway, and totals since this node started. It has no document
-// text. The attempts with one idempotency key are one question, with the start time and the
-// deadline of the first.
+// The latest requests of every gateway. It has no document text. The attempts with one idempotency
+// key are one question, with the start time and the deadline of the first.
 class RequestLog {
  public:
-  void AddSummary(const NodeId& gateway, const wire::RequestSummary& summary, Instant now);
+  // Returns what `summary` adds to the usage totals.
+  UsageCounts AddSummary(const NodeId& gateway, const wire::RequestSummary& summary, Instant now);
 
   // Marks the requests of unreachable gateways as ended.
   void EndOrphanedRequests(const ClusterView& view);
@@ -27,9 +28,6 @@ class RequestLog {
 
   // Returns the requests, newest first.
   nlohmann::json FormatRequests() const;
-  nlohmann::json FormatTotals() const;
-  // Returns an object with the totals of each person ID.
-  nlohmann::json FormatTotalsByPerson() const;
 
  private:
   enum class Outcome : uint8_t { kNone, kRefused, kOnTime, kLate };
@@ -49,26 +47,13 @@ class RequestLog {
     Duration retry_delay{0};  // Since the start of the first attempt.
   };
 
-  struct Totals {
-    // Replaces a question's `previous` outcome, which is kNone or kRefused.
-    void AddOutcome(Outcome outcome, Outcome previous, int token_count);
-    nlohmann::json FormatJson() const;
-
-    int64_t on_time_count = 0;
-    int64_t late_count = 0;
-    int64_t refused_count = 0;
-    int64_t prompt_token_count = 0;  // Of the requests that were answered.
-  };
-
   std::shared_ptr<Question> FindOrAddQuestion(const wire::RequestSummary& summary,
                                               Instant start_time);
-  void CountOutcome(const Request& request);
+  static UsageCounts CountOutcome(const Request& request);
 
   std::deque<Request> requests_;
   std::map<std::string, std::shared_ptr<Question>> questions_by_retry_key_;
   std::deque<std::string> retry_keys_;  // Of that map, oldest first.
-  Totals totals_;
-  std::map<std::string, Totals> totals_by_person_;
 };
 
 }  // namespace seqsplit

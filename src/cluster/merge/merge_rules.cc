@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 
+#include "cluster/audit_keys.h"
 #include "cluster/library_keys.h"
 
 namespace seqsplit {
@@ -27,6 +28,9 @@ bool IsMerged(const Catalog& catalog, const wire::CatalogEntry& entry) {
       if (entry.key().starts_with("enrolment/")) return entry.is_tombstone();
       return std::ranges::any_of(
           kMergedKeyPrefixes, [&](const char* prefix) { return entry.key().starts_with(prefix); });
+    case wire::CatalogEntry::AUDIT:
+      // The segment that has replaced a batch can be absent from the inputs.
+      return !entry.is_tombstone() && !entry.key().starts_with(kLoggedEventKeyPrefix);
     case wire::CatalogEntry::CANCELLATION:
       return !catalog.FindFinalLength(entry.key());
     default:

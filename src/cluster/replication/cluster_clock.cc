@@ -17,6 +17,8 @@ constexpr int64_t kMaxIdleTimeoutMs = 3'600'000;
 // Long enough for a client to resume through another node after its gateway is lost.
 constexpr int64_t kTemporaryRetentionMs = 20'000;
 constexpr int64_t kMaxErasureLifetimeMs = 7'200'000;
+// A node that was away for longer brings the batch back, and readers drop its duplicate entries.
+constexpr int64_t kAuditTombstoneLifetimeMs = 600'000;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ ClusterClock::ClusterClock(const CoreContext& context, const ReplicationSettings
                            const wire::StoreState& stored_state)
     : context_(context),
       retention_ms_(settings.retention_period / milliseconds(1)),
+      audit_retention_ms_(std::chrono::days(kDefaultAuditRetentionDays) / milliseconds(1)),
       min_marker_lifetime_ms_(settings.min_marker_lifetime / milliseconds(1)),
       offset_ms_(stored_state.cluster_time_ms() - GetMonotonicMs()),
       latest_unix_ms_(stored_state.latest_unix_ms()) {}
@@ -44,6 +47,9 @@ void ClusterClock::ApplyRetentionEntry(const wire::CatalogEntry& entry) {
              entry.version() > 0) {
     setting_version_ = entry.version();
     SetRetentionPeriod(DecodeRetentionPeriod(entry.value()));
+  } else if (entry.kind() == wire::CatalogEntry::REGISTRY &&
+             entry.key() == kAuditRetentionSettingKey) {
+    audit_retention_ms_ = DecodeRetentionPeriod(entry.value()) / milliseconds(1);
   } else if (entry.kind() == wire::CatalogEntry::UPGRADE_RETENTION) {
     int64_t period_ms = kNoExpiryTimeMs;
     std::from_chars(entry.value().data(), entry.value().data() + entry.value().size(), period_ms);
@@ -58,6 +64,7 @@ int64_t ClusterClock::GetUpgradeRetentionMs() const {
 
 int64_t ClusterClock::ComputeRetentionMs(const wire::RecordMetadata& record) const {
   int64_t shortest_ms = record.is_temporary() ? kTemporaryRetentionMs : kNoExpiryTimeMs;
+  if (record.principal() == kAuditPrincipal && audit_retention_ms_ > 0) return audit_retention_ms_;
   if (IsExemptFromRetention(record.principal())) return shortest_ms;
   const auto apply_period = [&](int64_t period_ms) {
     if (period_ms > 0) shortest_ms = std::min(shortest_ms, period_ms);
@@ -117,6 +124,8 @@ int64_t ClusterClock::ComputeExpiryTimeMs(const wire::CatalogEntry& entry) const
     const int64_t step_ms = lifetime_ms / 32 + 1;
     return (entry.version() + lifetime_ms) / step_ms * step_ms;
   }
+  if (entry.kind() == wire::CatalogEntry::AUDIT && entry.is_tombstone())
+    return (entry.version() / kAuditTombstoneLifetimeMs + 2) * kAuditTombstoneLifetimeMs;
   const bool is_marker = entry.kind() == wire::CatalogEntry::DELETION ||
                          entry.kind() == wire::CatalogEntry::CANCELLATION ||
                          entry.kind() == wire::CatalogEntry::GENERATION ||

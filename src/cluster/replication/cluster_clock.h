@@ -36,7 +36,7 @@ class ClusterClock {
   int64_t GetSettingVersion() const { return setting_version_; }
   // See wire::Configuration.
   void SetUpgradeRetentionMs(int64_t retention_ms) { upgrade_retention_ms_ = retention_ms; }
-  // Applies the retention setting, RETENTION_LIMIT and UPGRADE_RETENTION, and ignores other
+  // Applies the retention settings, RETENTION_LIMIT and UPGRADE_RETENTION, and ignores other
   // entries.
   void ApplyRetentionEntry(const wire::CatalogEntry& entry);
 
@@ -85,6 +85,7 @@ class ClusterClock {
 
   const CoreContext& context_;
   int64_t retention_ms_;
+  int64_t audit_retention_ms_;
   int64_t setting_version_ = 0;
   int64_t upgrade_retention_ms_ = 0;
   int64_t longest_legacy_retention_ms_ = 0;  // Of the UPGRADE_RETENTION entries.

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <unordered_set>
+
+#include "audit/audit_query.h"
+
+namespace seqsplit {
+
+// Something that a node did without a request.
+struct AuditEvent {
+  std::string action;
+  std::string target_id;
+  std::string target_name;
+  std::string details_json;
+};
+
+// One node's access to the cluster's audit log; see docs/internals/audit-log.md. Its threads also
+// log joins and restores, pack batches into segments, and save the usage totals. Thread-safe.
+class AuditLog {
+ public:
+  // Completes an entry before it is written. It can block.
+  using NameResolver = std::function<void(AuditEntry&)>;
+
+  // `service` must outlive this object.
+  AuditLog(ClusterService& service, NodeId node_id, std::string release);
+  ~AuditLog();
+
+  const NodeId& GetNodeId() const { return node_id_; }
+  ClusterClient& GetClient() { return client_; }
+
+  // These two return at once, and a thread writes the entry.
+  void Append(const AuditEvent& event);
+  void QueueEntry(AuditEntry entry, NameResolver resolve_names);
+
+  // Saves the usage totals, and returns true while entries are queued. A node that stops polls it.
+  bool ContinueFlush();
+
+  // Returns false if an entry that differs only in its ID and time was passed in the last 10
+  // minutes.
+  bool RegisterRead(const AuditEntry& entry);
+
+  // Blocks. It omits entries that are older than the retention period.
+  Result<AuditPage> ReadPage(AuditQuery query);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void WriteQueuedEntries(const std::stop_token& stop_token);
+  void RunMaintenance(const std::stop_token& stop_token);
+  AuditEntry CreateEventEntry(const AuditEvent& event) const;
+  Status LogClusterEvents(const AuditRead& logged_events);
+  Status PackDueBatches();
+  int64_t GetRetentionMs() const;
+  void WaitForInterval(const std::stop_token& stop_token, Clock::duration interval);
+
+  ClusterService& service_;
+  ClusterClient client_;
+  const NodeId node_id_;
+  const std::string release_;
+  std::atomic<size_t> unwritten_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::vector<std::pair<AuditEntry, NameResolver>> queue_;
+  std::unordered_set<size_t> recent_read_hashes_;
+  std::deque<std::pair<Clock::time_point, size_t>> recent_reads_;  // Oldest first.
+  std::jthread writer_thread_;
+  std::jthread maintenance_thread_;
+};
+
+}  // namespace seqsplit

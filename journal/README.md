@@ -67,6 +67,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 - [Ranking sentences for a question](passage-ranking.md)
 - [Searching the library](library-search.md)
+- [An audit log that is as durable as each change](audit-log.md)
 - [Ranking whole clauses](ranking-whole-clauses.md)
 - [Expanding a request with a draft model](request-expansion.md)
 - [Translating a request](request-translation.md)

@@ -28,9 +28,11 @@ TEST(ClusterSettingsTest, ValuesSurviveTheRegistryExactly) {
   for (const char* text :
        {R"({"deadline_ms": 86400000, "accuracy_floor": 0.96, "selection_floor": 0.85,
             "allowed_origins": "https://a.example,http://[::1]:3000",
+            "audit_retention_days": 0,
             "retention_days": 0.0007, "time_zone": "Asia/Tokyo", "calibration": "built-in"})",
         R"({"deadline_ms": 1, "accuracy_floor": -0.0, "selection_floor": null,
             "allowed_origins": null,
+            "audit_retention_days": 3650,
             "retention_days": 0, "time_zone": "UTC", "calibration": "built-in"})"}) {
     const json values = json::parse(text);
     EXPECT_EQ(FormatSettingsJson(DecodeSettings(EncodeSettings(values, {}).value(), {})), values);

@@ -23,6 +23,7 @@ def test_change_applies_on_every_node_even_one_that_was_off(start_cluster):
     cluster.nodes[2].stop()
     expected = {"deadline_ms": 1, "accuracy_floor": 0.99, "selection_floor": None}
     expected |= {"retention_days": 0.5, "time_zone": "Asia/Tokyo", "calibration": "built-in"}
+    expected |= {"audit_retention_days": 730}
     expected["allowed_origins"] = "https://a.example,http://b.example:3000"
     assignments = [f"{key}={value or 'none'}" for key, value in expected.items()]
     assert change_settings(cluster, *assignments) == expected

@@ -228,6 +228,25 @@ def test_openapi_file_describes_the_sign_in_replies(cluster, directory):
         call_route("DELETE", path + "/{id}", path_id=item["id"], api_key=token)
 
 
+def test_audit_log_has_sign_ins_and_changes_of_accounts(cluster, directory):
+    node, account = cluster.nodes[0], directory.create_account()
+    sign_in(node, account.username, "wrong horse", 401)
+    session = sign_in(node, account.username)
+    create_own_key(node, session["api_key"])
+    directory.modify_entry(ADMINS_DN, "add", "member", account.dn)
+    wait_until(lambda: node.request_json("/v1/me", api_key=session["api_key"])["admin"])
+    directory.apply_change(account.dn, "delete")
+    wait_until(lambda: get_key_status(node, session["api_key"]) == 401)
+    directory.configure_cluster(cluster)
+    entries = node.request_json("/v1/admin/audit-log")["data"]
+    assert "horse" not in str(entries) and SERVICE_PASSWORD not in str(entries)
+    assert "settings.set_directory" in [entry["action"] for entry in entries]
+    own = {(e["action"], e["status"]) for e in entries if e["person_name"] == session["name"]}
+    assert own >= {("session.create", 401), ("session.create", 200), ("key.create", 200)}
+    targeted = {entry["action"] for entry in entries if entry["target_id"] == session["person_id"]}
+    assert targeted >= {"person.update", "person.disable"}
+
+
 def test_no_password_is_stored_or_logged(cluster, directory, tmp_path):
     node, account = cluster.nodes[0], directory.create_account()
     token = sign_in(node, account.username)["api_key"]

@@ -24,6 +24,19 @@ PolicyTable BuildPolicyTable() {
       {"DELETE /v1/admin/keys/{id}", {kChange, "key.revoke"}},
       {"DELETE /v1/admin/people/{id}", {kChange, "person.purge"}},
 
+      // Directory accounts. A sign-in's username is omitted, because it can be a mistyped password.
+      {"POST /v1/sign_in", {kChange, "session.create"}},
+      {"DELETE /v1/me/sessions/{id}", {kChange, "session.revoke"}},
+      {"POST /v1/me/keys", {kChange, "key.create", {"name", "admin"}}},
+      {"DELETE /v1/me/keys/{id}", {kChange, "key.revoke"}},
+      {"POST /v1/admin/people/{id}/link", {kChange, "person.link", {"username"}}},
+      {"PUT /v1/admin/directory",
+       {kChange,
+        "settings.set_directory",
+        {"urls", "base_dn", "bind_dn", "user_groups", "admin_groups", "id_attribute",
+         "accept_loss"}}},
+      {"DELETE /v1/admin/directory", {kChange, "settings.remove_directory"}},
+
       // Settings, machines and backups.
       {"POST /v1/admin/settings",
        {kChange,

@@ -7,6 +7,7 @@
 
 #include "api/people/directory_service.h"
 #include "api/routes/route.h"
+#include "audit/audit_log.h"
 #include "base/crypto.h"
 
 namespace seqsplit {
@@ -16,6 +17,30 @@ namespace {
 constexpr const char* kSyncMarkerKey = "directory/sync_marker";
 constexpr std::chrono::seconds kPollInterval(1);
 constexpr size_t kMaxBatchSize = 50;
+
+std::vector<AuditEntry> CreateAuditEntries(const ApiServices& services,
+                                           std::span<const AccountState> changes) {
+  std::vector<AuditEntry> entries;
+  if (!services.settings.audit_log) return entries;
+  for (const AccountState& state : changes) {
+    AuditEntry& entry = entries.emplace_back(
+        CreateAuditEntry(state.MaySignIn() ? "person.update" : "person.disable",
+                         services.settings.audit_log->GetNodeId()));
+    entry.set_target_id(state.key.id);
+    entry.set_target_name(state.key.name);
+    if (!state.account || !state.MaySignIn()) continue;
+    entry.set_details_json(
+        SerializeJson({{"name", state.account->display_name},
+                       {"username", state.account->username},
+                       {"admin", state.account->access == AccountAccess::kAdmin}}));
+  }
+  return entries;
+}
+
+void StartAuditWrite(const ApiServices& services, const std::vector<AuditEntry>& entries) {
+  if (entries.empty()) return;
+  services.cluster.StartCall(WriteAuditCall{{BuildAuditBatch(entries)}}, [](const ClientEvent&) {});
+}
 
 // `known_marker` is the value that this node last read or wrote.
 Awaitable<ApiStatus> SyncAccounts(ApiServices& services,
@@ -55,12 +80,13 @@ Awaitable<ApiStatus> ApplyAccountChanges(ApiServices& services,
           return change;
         };
     const ClientCall call = ChangeRegistryCall{.build_change = build_change};
+    // As for a request, the entries precede the change, and are written again with its outcome.
+    std::vector<AuditEntry> entries = CreateAuditEntries(services, batch);
+    StartAuditWrite(services, entries);
     const auto applied = co_await CallCluster<ChangeApplied>(services.cluster, call);
     if (!applied) co_return std::unexpected(applied.error());
-    for (const AccountState& state : batch) {
-      spdlog::info("the directory has {} the person {}", state.MaySignIn() ? "changed" : "disabled",
-                   state.key.id);
-    }
+    for (AuditEntry& entry : entries) entry.set_outcome(AuditEntry::SUCCEEDED);
+    StartAuditWrite(services, entries);
   }
   co_return ApiStatus();
 }

@@ -1,1 +1,2 @@
-seqsplit_add_module(search DEPENDS seqsplit_library seqsplit_selection seqsplit_store)
+seqsplit_add_module(search DEPENDS seqsplit_library seqsplit_selection seqsplit_store
+                    PkgConfig::utf8proc)

@@ -20,6 +20,16 @@ TEST(SearchTermsTest, FoldsAndStemsWordsAndSplitsUnspacedScripts) {
               ElementsAre("cafe", "s", "leas", "1", "200", "x", "租", "金", "y"));
 }
 
+TEST(SearchTermsTest, EquivalentSpellingsHaveEqualTerms) {
+  EXPECT_EQ(
+      ListSearchTerms("conﬁdential Kündi\u00adgung in\u200bdemnity ＡＣＭＥ１ Acme™ fee²").value(),
+      ListSearchTerms("confidential Kundigung indemnity acme1 acme tm fee 2").value());
+  EXPECT_EQ(ListSearchTerms("Straße Łódź Ørsted Œuvre ışık σύμβασης").value(),
+            ListSearchTerms("STRASSE Lodz Orsted oeuvre ISIK ΣΥΜΒΑΣΗΣ").value());
+  // macOS decomposes the characters of a file name.
+  EXPECT_THAT(ListSearchTerms("\u1100\u1168 \u30ab\u3099").value(), ElementsAre("계", "ガ"));
+}
+
 TEST(PassageSplitterTest, CoversEveryWordOnceWithinPages) {
   const std::string text = "\f \f" + BuildLeaseText() + std::string(3000, 'x') + "\f";
   size_t end = 0;

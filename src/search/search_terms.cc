@@ -1,10 +1,12 @@
 #include "search/search_terms.h"
 
 #include <sqlite3.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <ranges>
 
 #include "tokenizer/utf8.h"
 
@@ -23,6 +25,53 @@ static_assert(std::ranges::is_sorted(kFunctionWords));
 bool IsUnspacedScript(int32_t code_point) {
   return (code_point >= 0xE00 && code_point <= 0xEFF) ||
          (code_point >= 0x3040 && code_point <= 0x9FFF);
+}
+
+// Lowercase Latin letters that have no Unicode decomposition.
+constexpr auto kAsciiSpellings =
+    std::to_array<std::pair<int32_t, std::string_view>>({{U'æ', "ae"},
+                                                         {U'ð', "d"},
+                                                         {U'ø', "o"},
+                                                         {U'þ', "th"},
+                                                         {U'đ', "d"},
+                                                         {U'ħ', "h"},
+                                                         {U'ı', "i"},
+                                                         {U'ł', "l"},
+                                                         {U'œ', "oe"}});
+
+// Returns `text` in Normalization Form KD with full case folding, without accents and without
+// default ignorable characters, such as soft hyphens. FTS5 maps only one code point to another.
+std::string FoldText(std::string_view text) {
+  constexpr auto kOptions = static_cast<utf8proc_option_t>(UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT |
+                                                           UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
+  std::string folded;
+  folded.reserve(text.size());
+  while (!text.empty()) {
+    const auto [code_point, byte_count] = DecodeCharacter(text);
+    text.remove_prefix(byte_count);
+    if (code_point < 0x80) {
+      folded += static_cast<char>(code_point);
+      continue;
+    }
+    // A trademark sign or a footnote's superscript digit must not extend the word before it.
+    const utf8proc_category_t category = utf8proc_category(code_point);
+    const bool is_separate = category == UTF8PROC_CATEGORY_SO || category == UTF8PROC_CATEGORY_NO;
+    if (is_separate) folded += ' ';
+    std::array<int32_t, 18> parts{};  // The longest compatibility decomposition.
+    const auto part_count =
+        utf8proc_decompose_char(code_point, parts.data(), std::ssize(parts), kOptions, nullptr);
+    for (const int32_t part : parts | std::views::take(part_count)) {
+      const auto* spelling = std::ranges::find_if(
+          kAsciiSpellings, [part](const auto& entry) { return entry.first == part; });
+      if (spelling != kAsciiSpellings.end()) {
+        folded += spelling->second;
+      } else if (part < 0x300 || part > 0x36F) {  // Not in the block Combining Diacritical Marks.
+        folded += EncodeCharacter(part);
+      }
+    }
+    if (is_separate) folded += ' ';
+  }
+  return folded;
 }
 
 int AppendTerms(void* context, int /*flags*/, const char* bytes, int byte_count, int /*begin*/,
@@ -88,7 +137,10 @@ class StemmingTokenizer {
 
 Result<std::vector<std::string>> ListSearchTerms(std::string_view text) {
   thread_local StemmingTokenizer tokenizer;
-  return tokenizer.ListTerms(text);
+  const std::string folded = FoldText(text);
+  // Composition restores Hangul syllables and voiced kana.
+  const bool is_ascii = std::ranges::all_of(folded, [](unsigned char byte) { return byte < 0x80; });
+  return tokenizer.ListTerms(is_ascii ? folded : NormalizeToNfc(folded));
 }
 
 }  // namespace seqsplit

@@ -104,6 +104,25 @@ def test_removal_of_a_member_ends_their_stream(start_cluster):
     assert ana.request_json("GET", f"/v1/records/{response_id}", matter_id=matter_id)["tokens"]
 
 
+def test_removal_ends_a_stream_about_the_files_of_several_matters(start_cluster):
+    cluster = start_cluster(model=SLOW_MODEL, node_count=2)
+    ana, ben = LibraryUser(cluster, "Ana"), LibraryUser(cluster, "Ben")
+    matter_ids, parts = [ana.create_matter(), ben.create_matter()], []
+    for user, matter_id in zip((ana, ben), matter_ids, strict=True):
+        parts.append({"type": "input_file", "file_id": user.upload_file(matter_id, b"Rent")["id"]})
+    tool = {"type": "file_search", "vector_store_ids": matter_ids}
+    for body in (
+        {"input": [{"role": "user", "content": parts}]},
+        {"input": "Rent?", "tools": [tool | {"ranking_options": {"ranker": "none"}}]},
+    ):
+        ana.set_member(matter_ids[0], ben, "read")
+        body |= {"model": "any", "stream": True, "min_tokens": 10000, "max_output_tokens": 10000}
+        with ben.open_url("POST", "/v1/responses", body) as response:
+            response.readline()
+            ana.set_member(matter_ids[0], ben, None)
+            assert b"no longer a member" in response.read()[-2000:]
+
+
 def test_restore_has_the_library_and_a_merge_adds_its_later_changes(start_cluster, tmp_path):
     old = start_cluster()
     ana, ben = LibraryUser(old, "Ana"), LibraryUser(old, "Ben")

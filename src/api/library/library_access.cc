@@ -49,8 +49,10 @@ Awaitable<ApiResult<StoredDocument>> ReadStoredDocument(RequestContext& context,
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<StoredDocument> {
     SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file, library.FindFile(GetLibraryUser(context), file_id));
     SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
-    if (IsMatterPrincipal(file.owner_id))
+    if (IsMatterPrincipal(file.owner_id)) {
       SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(file.owner_id));
+      context.principal.file_matter_ids.insert(file.owner_id);
+    }
     SEQSPLIT_ASSIGN_OR_RETURN(FileText text, library.ReadText(file));
     std::ranges::move(ListContextTags(file), std::back_inserter(context.context_tags));
     // The file's erasure then also erases the embeddings of a request with another scope.

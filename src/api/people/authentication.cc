@@ -156,9 +156,12 @@ RevocationMonitor::RevocationMonitor(ClusterService& cluster, const Principal& p
                         {ErrorCode::kUnauthenticated, kEndedCredentialMessage},
                         credential.secret_hash});
   }
-  if (principal.context_matter_id.empty()) return;
-  entries_.push_back({FormatMemberKey(principal.id, principal.context_matter_id),
-                      {ErrorCode::kNotFound, "You are no longer a member of the matter."}});
+  std::set<std::string> matter_ids = principal.file_matter_ids;
+  if (!principal.context_matter_id.empty()) matter_ids.insert(principal.context_matter_id);
+  for (const std::string& matter_id : matter_ids) {
+    entries_.push_back({FormatMemberKey(principal.id, matter_id),
+                        {ErrorCode::kNotFound, "You are no longer a member of the matter."}});
+  }
 }
 
 ApiStatus RevocationMonitor::MonitoredEntry::FinishRead(const std::optional<ClientEvent>& event) {

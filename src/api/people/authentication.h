@@ -25,7 +25,7 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
 // only.
 class RevocationMonitor {
  public:
-  // The removal of `principal` from its context_matter_id counts as a revocation too.
+  // The removal of `principal` from a matter that the request uses counts as a revocation too.
   RevocationMonitor(ClusterService& cluster, const Principal& principal);
 
   // Fails with status 401 or 404 if a completed read shows a revocation. Starts any read that is

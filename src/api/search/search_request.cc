@@ -101,6 +101,7 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
         SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, hit.file->owner_id, MatterRole::kRead));
       std::ranges::move(ListContextTags(*hit.file), std::back_inserter(context.context_tags));
     }
+    context.principal.file_matter_ids.merge(checked_ids);
     return result;
   };
   co_return co_await RunOnLibrary(context, search_matters);

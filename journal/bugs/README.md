@@ -396,3 +396,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A prompt got 413 while its worker was asleep](absent-worker-gave-413.md)
 - [Held uploads made a small cluster refuse every request](held-uploads-took-the-budget.md)
 - [Independent links were measured as a zone](false-zones.md)
+- [Three bugs from an independent test of the library](independent-library-test.md)

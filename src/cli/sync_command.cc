@@ -32,6 +32,7 @@ struct SyncOptions {
   fs::path directory;
   std::string matter_name;
   std::string text_encoding;
+  std::string person_id;  // Of the caller.
   bool watches = false;
   bool prunes = false;
 };
@@ -86,6 +87,7 @@ class DirectorySync {
     files_.clear();
     for (const json& file : listed_files) files_.push_back(ParseFile(file));
     const std::vector<std::string> paths = SelectUploads(scan, previous_scan);
+    source_id_ = FindSourceId(local_hashes_, files_).value_or(EncodeHex(GenerateRandomBytes(8)));
     SEQSPLIT_RETURN_IF_ERROR(
         RunJobs("Uploading", paths, [&](const std::string& path) { return UploadFile(path); }));
     const DeletionPlan plan = PlanDeletions(local_hashes_, files_, options_.prunes);
@@ -111,13 +113,15 @@ class DirectorySync {
       return object.contains(name) && object[name].is_string() ? object[name].get<std::string>()
                                                                : "";
     };
-    return {
-        .id = get_string(file, "id"),
-        .path = get_string(attributes, "path"),
-        .sha256 = get_string(file, "sha256"),
-        .mount_point = get_string(attributes, "mount_point"),
-        .error_code = get_string(file.value("last_error", json()), "code"),
-        .is_from_directory = get_string(attributes, "directory") == EncodePath(options_.directory)};
+    return {.id = get_string(file, "id"),
+            .path = get_string(attributes, "path"),
+            .sha256 = get_string(file, "sha256"),
+            .mount_point = get_string(attributes, "mount_point"),
+            .source_id = get_string(attributes, "source_id"),
+            .error_code = get_string(file.value("last_error", json()), "code"),
+            .is_from_directory =
+                get_string(attributes, "directory") == EncodePath(options_.directory) &&
+                get_string(file, "uploaded_by") == options_.person_id};
   }
 
   void ReportFailure(const std::string& path, const Error& error) {
@@ -165,6 +169,7 @@ class DirectorySync {
     const fs::path full_path = options_.directory / path;
     const json attributes = {{"path", EncodePath(path)},
                              {"directory", EncodePath(options_.directory)},
+                             {"source_id", source_id_},
                              {"mount_point", EncodePath(FindMountPoint(full_path.parent_path()))}};
     const Result<std::string> bytes = ReadDocumentBytes(full_path);
     const Result<json> file = bytes ? client_.UploadFile(EncodePath(path.filename()), *bytes,
@@ -217,6 +222,7 @@ class DirectorySync {
   MatterClient& client_;
   const size_t job_count_;
   std::map<std::string, std::pair<DirectoryScan::mapped_type, std::string>> hash_cache_;
+  std::string source_id_;
   std::mutex mutex_;  // Guards the fields below while jobs run.
   LocalHashes local_hashes_;
   std::vector<SyncedFile> files_;
@@ -256,7 +262,8 @@ Status RunSync(SyncOptions options, ClusterEndpoints endpoints) {
   SEQSPLIT_ASSIGN_OR_RETURN(const DirectoryScan scan, ScanDirectory(options.directory));
   SEQSPLIT_ASSIGN_OR_RETURN(endpoints.urls, ListFailoverUrls(endpoints, kConnectTimeout));
   // A wrong address or key fails here at once, without the retries of MatterClient.
-  SEQSPLIT_RETURN_IF_ERROR(RequestJson(endpoints, {.path = "/v1/me"}));
+  SEQSPLIT_ASSIGN_OR_RETURN(const json person, RequestJson(endpoints, {.path = "/v1/me"}));
+  options.person_id = person.value("id", "");
   MatterClient client(endpoints);
   SEQSPLIT_ASSIGN_OR_RETURN(const bool is_new,
                             client.OpenMatter(ReplaceInvalidUtf8(options.matter_name)));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 namespace seqsplit {
 namespace {
@@ -19,10 +20,20 @@ std::vector<std::string> ListAncestors(std::string path) {
 
 }  // namespace
 
+std::optional<std::string> FindSourceId(const LocalHashes& local_hashes,
+                                        const std::vector<SyncedFile>& files) {
+  for (const SyncedFile& file : files) {
+    if (file.is_from_directory && local_hashes.contains(file.path)) return file.source_id;
+  }
+  return std::nullopt;
+}
+
 DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<SyncedFile>& files,
                            bool prunes) {
-  std::map<std::string, const SyncedFile*> current_files;             // By path.
-  std::set<std::pair<std::string, std::string>> mounted_directories;  // With their mount points.
+  std::map<std::string, const SyncedFile*> current_files;  // By path.
+  // With their mount points and source IDs.
+  std::set<std::tuple<std::string, std::string, std::string>> mounted_directories;
+  std::set<std::string> mounted_source_ids;
   std::set<std::string> uploaded_hashes;
   for (const SyncedFile& file : files) {
     const auto local = local_hashes.find(file.path);
@@ -31,7 +42,8 @@ DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<Sy
       uploaded_hashes.insert(file.sha256);
     } else {
       for (const std::string& directory : ListAncestors(file.path))
-        mounted_directories.emplace(directory, file.mount_point);
+        mounted_directories.emplace(directory, file.mount_point, file.source_id);
+      mounted_source_ids.insert(file.source_id);
     }
     if (local->second != file.sha256) continue;
     const SyncedFile*& current = current_files[file.path];
@@ -54,8 +66,9 @@ DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<Sy
       return local != local_hashes.end() && local->second.empty();
     });
     if (!is_unlisted &&
-        (mounted_directories.contains({ancestors.front(), file.mount_point}) ||
-         uploaded_hashes.contains(file.sha256) || (prunes && !current_files.empty()))) {
+        (mounted_directories.contains({ancestors.front(), file.mount_point, file.source_id}) ||
+         uploaded_hashes.contains(file.sha256) ||
+         (prunes && mounted_source_ids.contains(file.source_id)))) {
       plan.file_ids.push_back(file.id);
     } else {
       ++plan.kept_count;

@@ -3,6 +3,7 @@
 // Which files of a matter `seqsplit sync` deletes after its uploads.
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,9 @@ struct SyncedFile {
   std::string path;  // Relative to its directory.
   std::string sha256;
   std::string mount_point;         // Of the file system that held it at its upload.
+  std::string source_id;           // See FindSourceId.
   std::string error_code;          // Of its conversion, or empty.
-  bool is_from_directory = false;  // No other file is deleted.
+  bool is_from_directory = false;  // And from the caller. No other file is deleted.
   bool is_new = false;             // This pass uploaded it.
 };
 
@@ -27,9 +29,14 @@ struct DeletionPlan {
   size_t kept_count = 0;  // Absent files whose directory can be unmounted.
 };
 
-// An absent file is deleted if it has moved, or if its directory still has a synced file from the
-// same mount point: a file that was saved into an unmounted directory has another. With `prunes`,
-// any readable file in the whole directory suffices. `files` are oldest first.
+// Returns the source_id for new uploads, which is that of the oldest synced file whose path still
+// exists. Without one, another directory can have the same path now, and needs a new ID.
+std::optional<std::string> FindSourceId(const LocalHashes& local_hashes,
+                                        const std::vector<SyncedFile>& files);
+
+// An absent file is deleted if it has moved, or if its directory still has a synced file with the
+// same source_id and mount point: a file that was saved into an unmounted directory has another.
+// With `prunes`, any file with that source_id suffices. `files` are oldest first.
 DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<SyncedFile>& files,
                            bool prunes);
 

@@ -96,6 +96,28 @@ def test_file_that_is_saved_into_an_unmounted_directory_deletes_nothing(director
     assert directory.list_paths() == ["a.txt", "b.txt", "stray.txt"]
 
 
+@pytest.mark.parametrize("flags", [[], ["--prune"]])
+def test_new_directory_at_the_same_path_deletes_nothing(directory, tmp_path, flags):
+    directory.write_files("a.txt", "old/b.txt")
+    directory.run_sync()
+    directory.path.rename(tmp_path / "moved")
+    directory.write_files("stray.txt")
+    for _ in range(2):
+        directory.run_sync(*flags)
+    assert directory.list_paths() == ["a.txt", "old/b.txt", "stray.txt"]
+
+
+def test_colleague_with_the_same_path_deletes_and_replaces_nothing(cluster, directory):
+    directory.write_files("a.txt", "notes.txt", "template.txt")
+    directory.run_sync()
+    colleague = SyncedDirectory(cluster, directory.path)
+    directory.user.set_member(*directory.user.list_matter_ids(), colleague.user, "edit")
+    (directory.path / "a.txt").unlink()
+    (directory.path / "notes.txt").write_text("The colleague's notes")
+    colleague.run_sync()
+    assert directory.list_paths() == ["a.txt", "notes.txt", "notes.txt", "template.txt"]
+
+
 def test_version_without_text_does_not_replace_one_with_text(directory):
     directory.write_files("a.txt", "large.pdf")
     directory.run_sync()

@@ -205,6 +205,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A wavy or long strike left deleted text current](wavy-and-long-strikes.md)
 - [A tracked square bracket moved the end of its change](brackets-in-tracked-changes.md)
 - [A changed letter inside a moved clause was not listed](label-inside-a-move.md)
+- [A reference that wrapped before its number was read as a heading](wrapped-reference-was-a-heading.md)
 - [An unrelated paint exposed white text](unrelated-paint-exposed-white-text.md)
 - [A mail that was cut at a line end had no warning](mail-cut-at-a-line-end.md)
 - [Text under the label of another Latin code page had no warning](latin-label-mix-up.md)

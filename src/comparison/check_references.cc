@@ -26,7 +26,8 @@ std::string_view GetTextBefore(std::string_view text, std::string_view part) {
 // True for "Section 5(a) or 6 of the Lease", "Civil Code Section 12" and "Section 409A".
 bool IsExternalReference(std::string_view text, const SectionReference& reference) {
   static const TextPattern kSourceAfter(
-      R"(^(?:[-.]?[A-Za-z]|[-.]\d|(?:[\s,.\d&-]|\xC2\xA0|\([^()]{1,60}\)|\b(?:and|or|to|through|et|seq|Sections?|[IVX]+)\b)*+)"
+      R"(^(?:[-.]?[A-Za-z]|[-.]\d|(?:[\s,.\d&-]|\xC2\xA0|\([^()]{1,60}\)|)"
+      R"(\b(?:(?:and|or)(?!\s+(?:of|under)\b)|to|through|et|seq|Sections?|[IVX]+)\b)*+)"
       R"((?:there(?:of|in|to)\b|(?i:of|under|to(?= the))\s+(?!(?i:this|these|(?:the\s+)?(?:Agreement|Contract))\b))"
       R"((?:(?i:the|that|such|any|said)\b|[A-Z]))))");
   static const TextPattern kSourceBefore(

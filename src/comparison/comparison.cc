@@ -99,8 +99,9 @@ Comparison::Comparison(std::string_view old_text, std::string_view new_text)
     : old_document_(old_text, keys_),
       new_document_(new_text, keys_),
       alignment_(AlignWords(old_document_.words, new_document_.words)) {
-  for (const auto& [name, has_markup] : {std::pair("old", old_document_.text != old_text),
-                                         std::pair("new", new_document_.text != new_text)}) {
+  for (const auto& [name, has_markup] :
+       {std::pair("old", old_document_.text.size() < old_text.size()),
+        std::pair("new", new_document_.text.size() < new_text.size())}) {
     if (!has_markup) continue;
     warnings_.push_back(
         fmt::format("The {} version has tracked changes or comments. It is compared with the "

@@ -116,6 +116,20 @@ TEST(ComparisonTest, ReportsAChangedLabelInsideAMovedClause) {
               ElementsAre(HasSubstr("moved: "), HasSubstr("(A) -> (B)")));
 }
 
+TEST(ComparisonTest, WrappedReferenceIsNoLabel) {
+  const std::string prefix = "2.1 Rent is due.\n2.2 Tax is due.\n2.3 The cap applies to Section\n";
+  EXPECT_THAT(DescribeChanges(prefix + "2.1 only.", prefix + "2.2 only."),
+              ElementsAre("replaced: 2.1 -> 2.2"));
+  EXPECT_THAT(Comparison(prefix + "2.1.", prefix + "2.1.").BuildReport()->warnings, IsEmpty());
+}
+
+TEST(ComparisonTest, TrackedPossessiveEqualsAPlainOne) {
+  EXPECT_THAT(
+      DescribeChanges("Buyer's and Seller’s rights",
+                      "Buyer [inserted: 's] and [deleted: Agent’] [inserted: Seller’] s rights"),
+      IsEmpty());
+}
+
 TEST(ComparisonTest, LetterWithoutAListItemIsNoLabel) {
   for (const std::string suffix : {"", ".", "\nTenant pays."}) {
     EXPECT_THAT(DescribeChanges("Selected option: (a)" + suffix, "Selected option: (b)" + suffix),

@@ -38,6 +38,15 @@ TEST(DocumentChecksTest, FindsMissingSectionsItemsAndAttachments) {
                   "section 2, page 2: The file does not include exhibit B."));
 }
 
+TEST(DocumentChecksTest, ReadsAReferenceThatWrapsBeforeItsNumber) {
+  EXPECT_THAT(
+      DescribeFindings("1.1 Rent is due as in Section\n1.3 and under Exhibit\nB, but see "
+                       "Sections\n1 and 7.\n1.2 Final payment schedule\n1.2.1 Tenant pays."),
+      ElementsAre("section 1.1, page 1: The document has no section 1.3.",
+                  "section 1.1, page 1: The file does not include exhibit B.",
+                  "section 1.1, page 1: The document has no section 7."));
+}
+
 TEST(DocumentChecksTest, IgnoresReferencesToOtherDocuments) {
   EXPECT_THAT(
       DescribeFindings(

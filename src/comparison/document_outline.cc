@@ -7,6 +7,7 @@
 #include "selection/section_index.h"
 #include "selection/text_pattern.h"
 #include "selection/tracked_changes.h"
+#include "tokenizer/utf8.h"
 
 namespace seqsplit {
 namespace {
@@ -30,12 +31,27 @@ SectionStart LocateHeading(std::string_view text, const SectionReference& headin
 // The converter puts a space beside each tracked change, also in "(60)" and before a comma. Removes
 // such spaces from the end of `prefix`, which precedes `suffix`.
 void RemoveNotationSpaces(std::string& prefix, std::string_view suffix) {
-  static const TextPattern kClosingPunctuation(R"(^(?:[]),;:]|］|\.(?!\d)))");
-  const size_t last_index = prefix.find_last_not_of(' ');
-  if (last_index != std::string::npos &&
-      (prefix[last_index] == '(' || prefix[last_index] == '[' ||
-       kClosingPunctuation.OccursIn(suffix.substr(0, kEscapedBracketByteCount))))
-    prefix.resize(last_index + 1);
+  static const TextPattern kAttachedSuffix(R"(^(?:[]),;:]|］|\.(?!\d)|(?:'|’)s\b))");
+  static const TextPattern kPossessiveLetter(R"(^s\b)");
+  constexpr size_t kMaxSuffixByteCount = 8;
+  suffix = suffix.substr(0, kMaxSuffixByteCount);
+  suffix.remove_suffix(MeasurePartialCharacter(suffix));
+  const std::string_view trimmed(prefix.data(), prefix.find_last_not_of(' ') + 1);
+  const bool follows_apostrophe = trimmed.ends_with('\'') || trimmed.ends_with("’");
+  if (trimmed.ends_with('(') || trimmed.ends_with('[') || kAttachedSuffix.OccursIn(suffix) ||
+      (follows_apostrophe && kPossessiveLetter.OccursIn(suffix)))
+    prefix.resize(trimmed.size());
+}
+
+// Replaces the line break of "in Section\n4.2" with a space, so that the number is no heading.
+std::string JoinWrappedReferences(std::string text) {
+  static const TextPattern kWrappedReference(
+      R"((?:(?:\b(?i:in|under|to|of|with|by|on|from|and|or|see|per|notwithstanding)|,) |\())"
+      R"((?i:(?:sub-?)?(?:section|clause|paragraph)|article|exhibit|schedule|annex|appendix)"
+      R"(|attachment|(?:§)++)s? ?(\n)(?=\d|(?:[IVX]++|[A-Z])\b))");
+  for (const TextPattern::Match& match : kWrappedReference.FindAllMatches(text))
+    text[match[1].data() - text.data()] = ' ';
+  return text;
 }
 
 }  // namespace
@@ -69,7 +85,7 @@ std::string ExtractCurrentText(std::string_view text) {
       current_text += byte;
     }
   }
-  return current_text;
+  return JoinWrappedReferences(std::move(current_text));
 }
 
 std::string FormatLocation(const TextLocation& location) {

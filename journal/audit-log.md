@@ -36,3 +36,9 @@ The options were compared by arithmetic, and only the last was built.
 
 Every node counted every gateway's requests since its own start. Saving that sum and merging by maximum counts a request twice if the saved value overtakes its summary.
 So each gateway saves only its own counts. Other nodes add what they have seen since the saved value last changed, which keeps the dashboard current and corrects itself.
+
+## Checks
+
+[The cost](../docs/internals/audit-log.md#cost) to a first token is within the noise, and a change takes one more synced round.
+`scripts/faults run` found an entry on every node for each confirmed change, while each of three nodes was killed and then cut off in turn.
+A log of years was not generated, so the time of a search through one is not measured.

@@ -49,6 +49,7 @@ another layer for encryption, and zip a directory of all entries in memory. The 
 | Idle, and under 25 streams | No record was missing or different, and no deleted one was present. Every response that had started before the backup was in it |
 | Restore of the second archive | The 5 keys got 401 and the others 200. Their lists had every expected record. A backup of the new cluster had the same 200,848 records, and the 1,000 markers |
 | Under 25 streams, with each of the six nodes killed and restarted in turn | The command continued through all six kills. The benchmark's own time limit ended it at 87%, after about 9 minutes. The 175,165 records up to there were complete |
+| The same again, to its end, with the load average above 100 | The archive had 200,168 records, none missing or different, and no deleted one. After its restore, the 5 keys got 401, the others listed every expected record, and a new backup had equal records and the 1,000 markers. The longest gap was 1.9 s. No run had the kills without the backup, so the backup's share of that gap is unknown. The first node's anonymous memory grew from 195 to 925 MB over the two runs under load; the cause was not examined |
 
 ## The limit
 

@@ -392,6 +392,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A restricted person's context reached a worker through their group](restricted-context-reached-a-worker.md)
 - [A worker with a memory error failed every task](worker-kept-a-memory-error.md)
 - [Decode outran the event loop](decode-outran-the-event-loop.md)
+- [The audit log stored a key, and a restore revived a session](audit-entries-and-restored-sessions.md)
 - [A holder of an enrolment token could pose as a storage node](token-holder-posed-as-storage-node.md)
 - [A restriction did not cover earlier contexts](restriction-missed-earlier-contexts.md)
 - [A prompt got 413 while its worker was asleep](absent-worker-gave-413.md)

@@ -64,7 +64,10 @@ Result<AuditPage> SelectAuditEntries(const AuditPartList& list, const AuditQuery
     for (AuditEntry& entry : entries) {
       if (entry.id() < begin_id || entry.id() >= end_id || !MatchesFields(entry, query)) continue;
       AuditEntry& candidate = candidates[entry.id()];
-      if (candidate.status() == 0) candidate = std::move(entry);
+      // The copies are in any order. The final one has a status, or only an outcome if no request
+      // caused it.
+      if (candidate.status() == 0 && candidate.outcome() == AuditEntry::UNKNOWN)
+        candidate = std::move(entry);
     }
   }
   fill_page("");

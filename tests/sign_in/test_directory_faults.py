@@ -175,9 +175,17 @@ def test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key(
     old = start_cluster(node_count=2)
     directory.configure_cluster(old)
     usernames = [directory.create_account().username for _ in range(2)]
-    early_token = sign_in(old.nodes[0], usernames[0])["api_key"]
+
+    def create_program_key(token):
+        return old.nodes[0].request_json("/v1/me/keys", {"name": "Mail"}, api_key=token)["api_key"]
+
+    session = sign_in(old.nodes[0], usernames[0])
+    early_token = create_program_key(session["api_key"])
     old.run_command("backup", "--output", tmp_path / "archive")
+    session_path = f"/v1/me/sessions/{session['id']}"
+    old.nodes[0].request_json(session_path, method="DELETE", api_key=session["api_key"])
     late_tokens = [sign_in(old.nodes[0], username)["api_key"] for username in usernames]
+    late_tokens += [create_program_key(token) for token in late_tokens]
     body = build_chat_body()
     record = old.nodes[0].request_json("/v1/chat/completions", body, api_key=late_tokens[1])
     for node in old.nodes:
@@ -190,8 +198,9 @@ def test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key(
     assert get_key_status(node, early_token) == 401
     assert "keys confirm" in sign_in(node, usernames[0], expected_status=403)["error"]["message"]
     new.run_command("keys", "confirm", "--all")
+    assert get_key_status(node, session["api_key"]) == 401
     new_token = sign_in(node, usernames[1])["api_key"]
     new.run_command("merge", old.directory)
     statuses = [get_key_status(node, token) for token in (early_token, *late_tokens)]
-    assert statuses == [200, 401, 401]
+    assert statuses == [200, 401, 401, 401, 401]
     node.request_json(f"/v1/records/{record['id']}", api_key=new_token)

@@ -25,7 +25,7 @@ PolicyTable BuildPolicyTable() {
       {"DELETE /v1/admin/people/{id}", {kChange, "person.purge"}},
 
       // Directory accounts. A sign-in's username is omitted, because it can be a mistyped password.
-      {"POST /v1/sign_in", {kChange, "session.create"}},
+      {"POST /v1/sign_in", {kChange, "session.create", {}, {"admin", "directory_username"}}},
       {"DELETE /v1/me/sessions/{id}", {kChange, "session.revoke"}},
       {"POST /v1/me/keys", {kChange, "key.create", {"name", "admin"}}},
       {"DELETE /v1/me/keys/{id}", {kChange, "key.revoke"}},

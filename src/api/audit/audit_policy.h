@@ -23,6 +23,8 @@ struct AuditPolicy {
   std::string action;
   // The query parameters and top-level JSON fields that the entry has. None may hold a document.
   std::vector<std::string_view> field_names;
+  // Of a change that succeeded. They replace the fields of the request.
+  std::vector<std::string_view> reply_field_names;
 };
 
 // Returns nothing if the table does not list the route.

@@ -14,9 +14,27 @@ using nlohmann::json;
 constexpr size_t kMaxTextBytes = 256;
 constexpr size_t kMaxIdBytes = 64;
 constexpr size_t kMaxIdCount = 2000;
+constexpr size_t kMaxNameCount = 16;
 
 bool HasFileTarget(const AuditEntry& entry) { return entry.target_id().starts_with("file-"); }
 bool HasPersonTarget(const AuditEntry& entry) { return entry.target_id().starts_with("key_"); }
+
+// A person can send a key in place of its ID or name. The digits of a partial key are removed too.
+std::string RedactApiKeys(std::string text) {
+  constexpr std::string_view kKeyPrefix = "sk-";
+  constexpr size_t kMinDigitCount = 24;
+  for (size_t offset = 0; (offset = text.find(kKeyPrefix, offset)) != std::string::npos;) {
+    offset += kKeyPrefix.size();
+    const size_t end = std::min(text.find_first_not_of("0123456789abcdef", offset), text.size());
+    if (end - offset >= kMinDigitCount) text.replace(offset, end - offset, "[redacted]");
+  }
+  return text;
+}
+
+// Other arrays, such as the calibration setting, can contain a document's text.
+bool IsListOfNames(std::string_view field_name) {
+  return field_name == "urls" || field_name.ends_with("_groups");
+}
 
 json FilterValue(std::string_view field_name, const json& value) {
   if (value.is_string()) return TruncateAuditText(value.get<std::string_view>());
@@ -25,9 +43,11 @@ json FilterValue(std::string_view field_name, const json& value) {
   for (const auto& [key, item] : value.items()) {
     if (filtered.size() == kMaxIdCount) break;
     if (value.is_object() && item.is_number() && key.size() <= kMaxIdBytes) filtered[key] = item;
-    if (value.is_array() && field_name.ends_with("ids") && item.is_string() &&
-        item.get<std::string_view>().size() <= kMaxIdBytes) {
-      filtered.push_back(item);
+    if (!value.is_array() || !item.is_string()) continue;
+    const auto text = item.get<std::string_view>();
+    if ((field_name.ends_with("ids") && text.size() <= kMaxIdBytes) ||
+        (IsListOfNames(field_name) && filtered.size() < kMaxNameCount)) {
+      filtered.push_back(TruncateAuditText(text));
     }
   }
   return filtered;
@@ -45,7 +65,7 @@ Result<FileInfo> FindTargetFile(LibraryReader& library, const LibraryUser& user,
 }  // namespace
 
 std::string TruncateAuditText(std::string_view text) {
-  return ReplaceInvalidUtf8(text.substr(0, kMaxTextBytes));
+  return RedactApiKeys(ReplaceInvalidUtf8(text.substr(0, kMaxTextBytes)));
 }
 
 void AddAuditTarget(std::string_view id, AuditEntry& entry) {

@@ -9,7 +9,7 @@
 
 namespace seqsplit {
 
-// Returns valid UTF-8 of a bounded size.
+// Returns valid UTF-8 of a bounded size, without API keys.
 std::string TruncateAuditText(std::string_view text);
 
 // Stores `id` as the entry's matter if it is a matter's ID, and otherwise as its target unless it
@@ -19,8 +19,8 @@ void AddAuditTarget(std::string_view id, AuditEntry& entry);
 // Adds the "id" of a JSON reply, with its "name" or "filename".
 void AddCreatedTarget(const std::string& reply_body, AuditEntry& entry);
 
-// Copies the values of `field_names`. Of an array it copies only IDs, and of an object only
-// numbers.
+// Copies the values of `field_names`. Of an array it copies only IDs, URLs and groups, and of an
+// object only numbers.
 void SetAuditDetails(std::span<const std::string_view> field_names, const StringMap& query,
                      const nlohmann::json& body, AuditEntry& entry);
 

@@ -115,6 +115,8 @@ Awaitable<ApiStatus> RequestAudit::LogChangeOutcome(const ApiResult<HttpResponse
     co_return ApiStatus();
   }
   AddCreatedTarget(result->body, *entry_);
+  if (!policy_.reply_field_names.empty())
+    SetAuditDetails(policy_.reply_field_names, {}, nlohmann::json::parse(result->body), *entry_);
   const ApiResult<ChangeApplied> applied =
       co_await CallCluster<ChangeApplied>(context_.services.cluster, BuildWriteCall(*entry_),
                                           PendingCall::Clock::now() + kOutcomeTimeout);

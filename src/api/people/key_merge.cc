@@ -74,8 +74,9 @@ void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Ent
   entries.Add(catalog.BuildEntry(kRegistry, GetCurrentKeyRegistryKey(key), ""));
 }
 
-// The source can lack the revocation of a session or program key. So one is merged only if an admin
-// has yet to confirm its account key. Otherwise it only ends an older one in its slot.
+// The source can lack the revocation of a session or program key. So a session is never merged, and
+// a program key only if an admin has yet to confirm its account key. Otherwise it only ends an
+// older one in its slot.
 void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kCredentialRegistryPrefix)) continue;
@@ -83,7 +84,8 @@ void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entri
     if (!credential) continue;
     const wire::CatalogEntry* held = catalog.Find(kRegistry, credential->account_registry_key);
     const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
-    if (key && !key->is_disabled) entry.clear_value();
+    if (credential->kind == CredentialKind::kSession || (key && !key->is_disabled))
+      entry.clear_value();
   }
 }
 

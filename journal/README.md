@@ -130,6 +130,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Successive crashes under 26 sessions](successive-crashes.md)
 - [Spare standbys](spare-standbys.md)
 - [Faults with 25 whole contracts](faults-at-full-load.md)
+- [Checking the guarantees under faults of the founder and of workers](faults-of-the-founder-and-workers.md)
 - [The event loop's priority, and gaps on a loaded machine](event-loop-priority.md)
 - [Failover and handover in the clients](client-failover.md)
 - [Stalls without a fault to explain them](stalls.md)

@@ -17,7 +17,7 @@ using testing::ElementsAre;
 
 TEST(SearchTermsTest, FoldsAndStemsWordsAndSplitsUnspacedScripts) {
   EXPECT_THAT(ListSearchTerms("The \"Café's\" LEASES of $1,200: x租金y").value(),
-              ElementsAre("cafe", "s", "leas", "1", "200", "x", "租", "金", "y"));
+              ElementsAre("cafe", "s", "leas", "1", "200", "x", "租", "金", "y", "1200"));
 }
 
 TEST(SearchTermsTest, EquivalentSpellingsHaveEqualTerms) {
@@ -67,6 +67,23 @@ TEST_F(SearchServiceTest, PrefersTheClauseOfTheFileThatNamesTheParty) {
   EXPECT_EQ(hit.file->name, "Birch");
   EXPECT_EQ(hit.page_number, 2);
   EXPECT_THAT(hit.text, testing::HasSubstr("shall carry fire insurance"));
+}
+
+TEST_F(SearchServiceTest, FindsANumberWithAnyDigitGroupSeparator) {
+  const std::vector<std::string> numbers = {"1212400",   "1,212,400.00",       "1.212.400,00",
+                                            "1'212'400", "1’212’400",          "1 212 400",
+                                            "12,12,400", "1\u202f212\u00a0400"};
+  for (size_t index = 0; index < numbers.size(); ++index)
+    library_->AddFile("m", fmt::format("file{}", index), "The deposit is $" + numbers[index] + ".");
+  for (const std::string& number : numbers)
+    EXPECT_EQ(SearchMatter(number).hits.size(), numbers.size()) << number;
+  EXPECT_THAT(SearchMatter("121240000").hits, testing::IsEmpty());
+}
+
+TEST_F(SearchServiceTest, FindsNumbersThatAreAdjacentToOtherNumbers) {
+  library_->AddFile("m", "table", "7,350\nSuite 5 112,400 800\nYear 2026 13 500");
+  for (const char* number : {"350", "112400", "800", "13500"})
+    EXPECT_EQ(SearchMatter(number).hits.size(), 1) << number;
 }
 
 TEST_F(SearchServiceTest, ScoresDependNeitherOnOtherMattersNorOnErasedFiles) {

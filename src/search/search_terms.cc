@@ -8,6 +8,7 @@
 #include <memory>
 #include <ranges>
 
+#include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -133,14 +134,30 @@ class StemmingTokenizer {
   std::unique_ptr<Fts5Tokenizer, void (*)(Fts5Tokenizer*)> tokenizer_{nullptr, nullptr};
 };
 
-}  // namespace
-
-Result<std::vector<std::string>> ListSearchTerms(std::string_view text) {
+Result<std::vector<std::string>> ListWordTerms(const std::string& folded) {
   thread_local StemmingTokenizer tokenizer;
-  const std::string folded = FoldText(text);
   // Composition restores Hangul syllables and voiced kana.
   const bool is_ascii = std::ranges::all_of(folded, [](unsigned char byte) { return byte < 0x80; });
   return tokenizer.ListTerms(is_ascii ? folded : NormalizeToNfc(folded));
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> ListSearchTerms(std::string_view text) {
+  // Groups of two digits are the Indian notation. FoldText has replaced no-break spaces.
+  static const TextPattern kGroupedNumber(
+      R"((?<!\d)[1-9]\d{0,2}+(?:(?:,\d\d){1,5},\d{3}|([,.']|\xE2\x80\x99)\d{3}(?:\1\d{3}){0,5})"
+      R"(|(?: \d{3}){1,6}(?![,.]\d{3}))(?!\d))");
+  const std::string folded = FoldText(text);
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<std::string> terms, ListWordTerms(folded));
+  for (const TextPattern::Match& match : kGroupedNumber.FindAllMatches(folded))
+    std::erase_if(terms.emplace_back(match[0]), [](char byte) { return byte < '0' || byte > '9'; });
+  return terms;
+}
+
+Result<size_t> CountSearchWords(std::string_view text) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<std::string> terms, ListWordTerms(FoldText(text)));
+  return terms.size();
 }
 
 }  // namespace seqsplit

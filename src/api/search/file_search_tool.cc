@@ -60,8 +60,8 @@ Result<std::string> BuildQuery(std::span<const ChatMessage> messages) {
       query.replace(kMaxQueryBytes / 2, query.size() - kMaxQueryBytes, " ");
       return ReplaceInvalidUtf8(query);
     }
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<std::string> terms, ListSearchTerms(query));
-    if (terms.size() >= kMinStandaloneTermCount) break;
+    SEQSPLIT_ASSIGN_OR_RETURN(const size_t word_count, CountSearchWords(query));
+    if (word_count >= kMinStandaloneTermCount) break;
   }
   return query;
 }

@@ -7,6 +7,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A survivor undid changes that restored nodes had confirmed](survivor-undid-confirmed-changes.md)
 - [An absent node undid the joins and removals that followed a restore](absent-node-undid-membership.md)
 - [`recover` refused a lost node that had joined after the backups](recover-refused-later-member.md)
+- [A search for 12400 missed 12,400](search-missed-grouped-numbers.md)
+- [A memory error stopped the draft model silently](draft-model-kept-a-memory-error.md)
 - [A subsection that ran into its parent's title was not found](run-in-heading.md)
 - [A lost node that had joined after the backups could not be removed](remove-refused-later-member.md)
 - [A laptop expelled restored nodes, and their records with them](laptop-expelled-restored-nodes.md)

@@ -13,6 +13,8 @@ struct DraftCounters {
   // The generated tokens for whose position the draft model had computed logits.
   std::atomic<int64_t> drafted_token_count = 0;
   std::atomic<int64_t> correct_token_count = 0;  // Those that were its first candidate.
+  // Set when a checksum fails. The executor then drafts nothing until it gets another model.
+  std::atomic<bool> has_memory_error = false;
 };
 
 // The draft model that proposes tokens to an executor's decode steps. It changes no output bit.

@@ -37,7 +37,10 @@ void Speculator::SetDraftSettings(DraftSettings settings) {
 }
 
 void Speculator::AssignDraftModel(Proposers proposers) {
-  if (draft_ && !draft_->runtime.integrity.GetStatus()) draft_ = nullptr;
+  if (draft_ && !draft_->runtime.integrity.GetStatus()) {
+    draft_->counters->has_memory_error = true;
+    draft_ = nullptr;
+  }
   for (int index = 0; index < std::ssize(proposers); ++index)
     proposers[index]->SetDraftRuntime(index < settings_.max_session_count ? draft_ : nullptr);
 }

@@ -331,9 +331,11 @@ class RunningNode final : public Node {
     unneeded_bytes_ = driver_->GetCore().CountUnneededBytes();
     requests.SetBudgetLimit(
         std::min(memory.request_bytes - index_bytes + unneeded_bytes_, budget_bytes / 2));
-    draft_model_->UnloadIfAbove(CountDraftLimitBytes(), [this] {
+    const auto release_expander = [this] {
       if (const auto selector = selection_->GetLoadedSelector()) selector->SetExpander(nullptr);
-    });
+    };
+    draft_model_->UnloadIfCorrupt(draft_allocator_->TakeMemoryError(), release_expander);
+    draft_model_->UnloadIfAbove(CountDraftLimitBytes(), release_expander);
     const std::shared_ptr<RequestExpander> expander = draft_model_->GetExpander();
     driver_->GetExecutor().SetDraftSettings(draft_allocator_->AllocateSessions(
         expander ? expander->GetModel() : nullptr, GetSelf().generating_session_count,

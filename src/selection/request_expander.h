@@ -27,6 +27,9 @@ class RequestExpander {
   // in `request` stays plain text. Fails as ForwardPass::Resume does.
   Result<ClauseHeadings> ExpandRequest(std::string_view request);
 
+  // Returns whether a checksum has failed, after which every ExpandRequest fails. Does not block.
+  bool HasMemoryError() const { return !runtime_.integrity.GetStatus(); }
+
  private:
   RequestExpander(std::shared_ptr<const Model> model, int thread_count)
       : model_(std::move(model)), runtime_(*model_, thread_count) {}

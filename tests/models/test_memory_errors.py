@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 import xxhash
+from answers.test_draft_model import ENCODER_FLAGS, wait_for_draft_state
 from local_cluster import wait_until
 from tiny_checkpoints import build_model, save_checkpoint
 from worker_support import start_worker
@@ -24,7 +25,7 @@ def start_model_cluster(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("SEQSPLIT_CACHE_DIR", str(tmp_path / "cache"))
     model = save_checkpoint(build_model("llama", max_position_embeddings=16384), tmp_path / "model")
     (model / "chat_template.jinja").write_text("{{ messages[0].content }}")
-    return lambda node_count: start_cluster(model=str(model), node_count=node_count)
+    return lambda node_count, *flags: start_cluster(*flags, model=str(model), node_count=node_count)
 
 
 def read_cached_weights(cache_directory):
@@ -128,6 +129,38 @@ def test_weight_flipped_in_memory_reloads_a_worker(start_model_cluster, tmp_path
 
     cluster.verify_response(wait_until(request_response_id, 90))
     assert re.search(r"\[laptop\].* loads the model again", cluster.log_path.read_text())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="root owns a node's files in /proc")
+def test_weight_flipped_in_memory_reloads_the_draft_model(start_model_cluster, tmp_path):
+    cluster = start_model_cluster(2, *ENCODER_FLAGS, "--draft-model", tmp_path / "model")
+    for node in cluster.nodes:
+        wait_for_draft_state(node, "loaded")
+    paths = [path for path in (tmp_path / "cache" / "weights").iterdir() if not path.suffix]
+    draft_weights = min((path.read_bytes() for path in paths), key=len)  # They have 4 bits.
+    pattern = draft_weights[WEIGHT_OFFSET // 2 :][:32]
+    for node in cluster.nodes:
+        with open(f"/proc/{node.pid}/mem", "r+b", buffering=0) as memory:
+            for address in find_addresses(node.pid, pattern):
+                os.pwrite(memory.fileno(), bytes([pattern[0] ^ 0x40]), address)
+
+    def generate_and_find_node(matches_status):
+        body = {"prompt": [3, 4, 5], "min_tokens": 200, "max_tokens": 200}
+        cluster.verify_response(cluster.nodes[0].request_json("/v1/completions", body)["id"])
+        return next(
+            (n for n in cluster.nodes if matches_status(n.request_json("/v1/cluster"))), None
+        )
+
+    def has_memory_error(status):
+        return "memory error" in status["draft_model"].get("failure", "")
+
+    def has_drafted(status):
+        return status["speculation"]["drafted_token_count"] > 0
+
+    node = wait_until(lambda: generate_and_find_node(has_memory_error))
+    assert re.search("memory error.* loads the draft model again", cluster.log_path.read_text())
+    wait_for_draft_state(node, "loaded")
+    wait_until(lambda: generate_and_find_node(has_drafted), 90)
 
 
 def test_bit_planted_in_the_cache_is_converted_again_before_the_node_serves(

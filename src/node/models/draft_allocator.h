@@ -22,6 +22,9 @@ class DraftAllocator {
   // Returns the memory that the last settings allow.
   int64_t GetMemoryBytes() const { return memory_bytes_; }
 
+  // Returns whether drafting has failed a checksum since the last call.
+  bool TakeMemoryError() { return counters_->has_memory_error.exchange(false); }
+
   // Returns the field `speculation` of /v1/cluster.
   nlohmann::json DescribeSpeculation() const;
 

@@ -86,13 +86,28 @@ void DraftModelLoader::UnloadIfAbove(int64_t free_bytes,
   if (!attempt_.expander || attempt_.reserved_bytes <= free_bytes) return;
   spdlog::info("the draft model is unloaded: sessions need its {} MB of the memory budget",
                attempt_.reserved_bytes >> 20);
+  UnloadModel(release_references);
+  attempt_.awaits_memory = true;
+  attempt_.previous_failure.clear();
+}
+
+void DraftModelLoader::UnloadIfCorrupt(bool has_drafting_error,
+                                       const std::function<void()>& release_references) {
+  if (!attempt_.expander || (!has_drafting_error && !attempt_.expander->HasMemoryError())) return;
+  attempt_.previous_failure = "memory error: a checksum of the draft model is wrong";
+  spdlog::error(
+      "{}. This node loads the draft model again. If this recurs, test this machine's memory",
+      attempt_.previous_failure);
+  UnloadModel(release_references);
+}
+
+void DraftModelLoader::UnloadModel(const std::function<void()>& release_references) {
   release_references();
   // Unmapping the weights takes tens of milliseconds.
   pending_unload_ = std::async(
       std::launch::async,
       [expander = std::exchange(attempt_.expander, nullptr)]() mutable { expander = nullptr; });
   attempt_.reserved_bytes = 0;
-  attempt_.awaits_memory = true;
   attempt_.start_time = steady_clock::now() + kReloadDelay;
 }
 

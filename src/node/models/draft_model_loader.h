@@ -31,6 +31,10 @@ class DraftModelLoader {
   // which must drop the results of GetExpander.
   void UnloadIfAbove(int64_t free_bytes, const std::function<void()>& release_references);
 
+  // Releases a loaded model that has failed a checksum, in its expander or as `has_drafting_error`
+  // says, so that UpdateModel loads it again. `release_references` is as for UnloadIfAbove.
+  void UnloadIfCorrupt(bool has_drafting_error, const std::function<void()>& release_references);
+
   // Returns the memory of a model that is loaded or loading.
   int64_t GetMemoryBytes() const { return attempt_.reserved_bytes; }
 
@@ -67,6 +71,7 @@ class DraftModelLoader {
   template <typename Value>
   bool CollectResult(std::future<Result<Value>>& pending, Value& value);
   bool FitsBudget() const;
+  void UnloadModel(const std::function<void()>& release_references);
 
   PeerClient client_;
   const NodeSettings& settings_;

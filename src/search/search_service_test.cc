@@ -86,6 +86,12 @@ TEST_F(SearchServiceTest, FindsNumbersThatAreAdjacentToOtherNumbers) {
     EXPECT_EQ(SearchMatter(number).hits.size(), 1) << number;
 }
 
+TEST_F(SearchServiceTest, DISABLED_FindsAKoreanNounWithAParticle) {
+  library_->AddFile("m", "lease", "보증금은 반환된다.");
+  ASSERT_EQ(SearchMatter("보증금은").hits.size(), 1);
+  EXPECT_EQ(SearchMatter("보증금").hits.size(), 1) << "the noun has no hit";
+}
+
 TEST_F(SearchServiceTest, ScoresDependNeitherOnOtherMattersNorOnErasedFiles) {
   library_->AddFile("m", "lease", BuildLeaseText());
   const auto expected = ListScores("deposit zeppelin");

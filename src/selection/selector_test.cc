@@ -65,6 +65,12 @@ class SelectorTest : public ::testing::Test {
   std::vector<TokenId> prompt_;
 };
 
+TEST_F(SelectorTest, DISABLED_WholeDocumentRequestWaitsForNoEmbedding) {
+  ASSERT_EQ(ClassifyMessage("Summarize this lease.\n\n" + lease_),
+            Selectability::kWholeDocumentRequest);
+  EXPECT_EQ(selector_->GetCachedByteCount(), 0) << "AnalyzePrompt awaited the embeddings";
+}
+
 TEST_F(SelectorTest, KeepsSystemMessageOpeningClauseAmendmentAndQuestion) {
   EXPECT_THAT(
       SelectText({{"system", "Be exact."}, {"user", lease_ + kDepositQuestion}}),

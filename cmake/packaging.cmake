@@ -24,7 +24,9 @@ install(TARGETS ${installed_programs} RUNTIME_DEPENDENCY_SET libraries
 install(FILES packaging/seqsplit.service packaging/seqsplit-backup.service
               packaging/seqsplit-backup.timer
         DESTINATION lib/systemd/system COMPONENT program)
-install(FILES CHANGELOG.md packaging/copyright DESTINATION share/doc/seqsplit COMPONENT program)
+install(FILES README.md CHANGELOG.md packaging/copyright DESTINATION share/doc/seqsplit
+        COMPONENT program)
+install(FILES python/README.md DESTINATION share/doc/seqsplit/python COMPONENT program)
 install(FILES /usr/share/doc/libjs-marked/copyright DESTINATION share/doc/seqsplit
         RENAME marked-copyright COMPONENT program)
 install(FILES /usr/share/doc/libdtl-dev/copyright DESTINATION share/doc/seqsplit

@@ -61,4 +61,6 @@ Taking a slice's first rows instead would return only about 6 MB, and is the var
 
 - A first alternation, which included 8 bits in the new build, ran on a fixed schedule. One machine had 55% steal time, the cluster was late, and the client reached the wrong build. It was discarded.
 - The client's machine was lost during a run of the mix with the full 8B shape, with its results. The stand-in's figures are from its printed report.
-- Sixteen machines were not run.
+- **Sixteen machines showed no gain over 0.2.4**, with much steal time. All four clusters of the new build inferred shared capacities that did not exist,
+  and one used only 8 machines: 15 s for a whole contract, against 11 to 13 s. The inference was corrected in 482453ef, which has run only in simulation. The single runs were not kept.
+- Requests for a whole contract waited 0.3 to 2.4 s for an embedding that they did not use.

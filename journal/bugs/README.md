@@ -395,6 +395,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A worker with a memory error failed every task](worker-kept-a-memory-error.md)
 - [Decode outran the event loop](decode-outran-the-event-loop.md)
 - [The audit log stored a key, and a restore revived a session](audit-entries-and-restored-sessions.md)
+- [A sync deleted the files of another drive with the same path](sync-of-another-volume.md)
 - [A holder of an enrolment token could pose as a storage node](token-holder-posed-as-storage-node.md)
 - [A restriction did not cover earlier contexts](restriction-missed-earlier-contexts.md)
 - [A prompt got 413 while its worker was asleep](absent-worker-gave-413.md)

@@ -1,7 +1,11 @@
 // `seqsplit sync` keeps no state: each file in the matter has its path and hash.
 
 #include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/utsname.h>
 
+#include <algorithm>
+#include <fstream>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -74,6 +78,34 @@ fs::path FindMountPoint(const fs::path& directory) {
   return path;
 }
 
+// Prefers the UUID, because the f_fsid of FAT and XFS is a device number, which drives reuse.
+std::string IdentifyFileSystem(const fs::path& directory) {
+  struct stat directory_status{};
+  struct statvfs file_system{};
+  if (stat(directory.c_str(), &directory_status) != 0 ||
+      statvfs(directory.c_str(), &file_system) != 0) {
+    return "";
+  }
+  std::error_code error;
+  for (fs::directory_iterator entry("/dev/disk/by-uuid", error), end; entry != end;
+       entry.increment(error)) {
+    struct stat device{};
+    if (stat(entry->path().c_str(), &device) == 0 && device.st_rdev == directory_status.st_dev)
+      return entry->path().filename();
+  }
+  return std::to_string(file_system.f_fsid);
+}
+
+// Identifies this computer and the file system of `directory`. It is a hash, because every member
+// of the matter can read it.
+std::string ComputeVolumeId(const fs::path& directory) {
+  std::string machine_id;
+  std::ifstream("/etc/machine-id") >> machine_id;
+  if (utsname host{}; machine_id.empty() && uname(&host) == 0) machine_id = host.nodename;
+  const std::string identity = fmt::format("sync/{}/{}", machine_id, IdentifyFileSystem(directory));
+  return EncodeHex(ComputeSha256(identity));
+}
+
 class DirectorySync {
  public:
   DirectorySync(const SyncOptions& options, MatterClient& client, size_t job_count)
@@ -83,6 +115,7 @@ class DirectorySync {
   // are being written. Returns the number of files that could not be stored.
   Result<size_t> RunPass(const DirectoryScan& scan, const DirectoryScan& previous_scan) {
     failure_count_ = 0;
+    volume_id_ = ComputeVolumeId(options_.directory);
     SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<json> listed_files, client_.ListFiles());
     files_.clear();
     for (const json& file : listed_files) files_.push_back(ParseFile(file));
@@ -100,6 +133,7 @@ class DirectorySync {
           "it is not mounted; --prune deletes those of subdirectories\n",
           plan.kept_count);
     }
+    ReportFilesOfOtherVolumes();
     fmt::print("{} files: {} uploaded, {} deleted, {} failed\n", scan.size(),
                files_.size() - listed_files.size(), plan.file_ids.size(), failure_count_);
     std::fflush(stdout);
@@ -113,15 +147,31 @@ class DirectorySync {
       return object.contains(name) && object[name].is_string() ? object[name].get<std::string>()
                                                                : "";
     };
+    const bool has_same_directory_and_person =
+        get_string(attributes, "directory") == EncodePath(options_.directory) &&
+        get_string(file, "uploaded_by") == options_.person_id;
+    const bool has_same_volume = get_string(attributes, "volume_id") == volume_id_;
     return {.id = get_string(file, "id"),
             .path = get_string(attributes, "path"),
             .sha256 = get_string(file, "sha256"),
             .mount_point = get_string(attributes, "mount_point"),
             .source_id = get_string(attributes, "source_id"),
             .error_code = get_string(file.value("last_error", json()), "code"),
-            .is_from_directory =
-                get_string(attributes, "directory") == EncodePath(options_.directory) &&
-                get_string(file, "uploaded_by") == options_.person_id};
+            .is_from_directory = has_same_directory_and_person && has_same_volume,
+            .is_from_other_volume = has_same_directory_and_person && !has_same_volume};
+  }
+
+  void ReportFilesOfOtherVolumes() const {
+    const auto kept_count = std::ranges::count_if(files_, [&](const SyncedFile& file) {
+      const auto local = local_hashes_.find(file.path);
+      return file.is_from_other_volume &&
+             (local == local_hashes_.end() || local->second != file.sha256);
+    });
+    if (kept_count == 0) return;
+    fmt::print(stderr,
+               "seqsplit: kept {} files that were synced from another drive or computer with the "
+               "path {}; delete them in the matter if they are obsolete\n",
+               kept_count, options_.directory.string());
   }
 
   void ReportFailure(const std::string& path, const Error& error) {
@@ -170,6 +220,7 @@ class DirectorySync {
     const json attributes = {{"path", EncodePath(path)},
                              {"directory", EncodePath(options_.directory)},
                              {"source_id", source_id_},
+                             {"volume_id", volume_id_},
                              {"mount_point", EncodePath(FindMountPoint(full_path.parent_path()))}};
     const Result<std::string> bytes = ReadDocumentBytes(full_path);
     const Result<json> file = bytes ? client_.UploadFile(EncodePath(path.filename()), *bytes,
@@ -223,6 +274,7 @@ class DirectorySync {
   const size_t job_count_;
   std::map<std::string, std::pair<DirectoryScan::mapped_type, std::string>> hash_cache_;
   std::string source_id_;
+  std::string volume_id_;
   std::mutex mutex_;  // Guards the fields below while jobs run.
   LocalHashes local_hashes_;
   std::vector<SyncedFile> files_;

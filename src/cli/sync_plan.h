@@ -13,11 +13,12 @@ struct SyncedFile {
   std::string id;
   std::string path;  // Relative to its directory.
   std::string sha256;
-  std::string mount_point;         // Of the file system that held it at its upload.
-  std::string source_id;           // See FindSourceId.
-  std::string error_code;          // Of its conversion, or empty.
-  bool is_from_directory = false;  // And from the caller. No other file is deleted.
-  bool is_new = false;             // This pass uploaded it.
+  std::string mount_point;            // Of the file system that held it at its upload.
+  std::string source_id;              // See FindSourceId.
+  std::string error_code;             // Of its conversion, or empty.
+  bool is_from_directory = false;     // And from the caller. No other file is deleted.
+  bool is_from_other_volume = false;  // The caller synced it from the same path on another volume.
+  bool is_new = false;                // This pass uploaded it.
 };
 
 // The SHA-256 of each local file by its relative path. It is empty for a file that was not read,

@@ -107,6 +107,28 @@ def test_new_directory_at_the_same_path_deletes_nothing(directory, tmp_path, fla
     assert directory.list_paths() == ["a.txt", "old/b.txt", "stray.txt"]
 
 
+@pytest.mark.parametrize("flags", [[], ["--prune"]])
+def test_other_file_system_at_the_same_path_deletes_nothing(directory, tmp_path, flags):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as first_file_system:
+        if os.stat(first_file_system).st_dev == tmp_path.stat().st_dev:
+            pytest.skip("the temporary directory is on /dev/shm")
+        directory.path.symlink_to(first_file_system)
+        directory.write_files("a.txt", "notes.txt", "template.txt")
+        directory.run_sync()
+        directory.path.unlink()
+        directory.write_files("template.txt")
+        (directory.path / "notes.txt").write_text("Notes on the second file system")
+        errors = [directory.run_sync(*flags).stderr for _ in range(2)]
+        assert directory.list_paths() == ["a.txt", "notes.txt", "notes.txt", "template.txt"]
+        assert "kept 2 files that were synced from another" in errors[-1]
+
+        directory.path.rename(tmp_path / "second")
+        directory.path.symlink_to(first_file_system)
+        (directory.path / "a.txt").unlink()
+        directory.run_sync(*flags)
+        assert directory.list_paths() == ["notes.txt", "notes.txt", "template.txt"]
+
+
 def test_colleague_with_the_same_path_deletes_and_replaces_nothing(cluster, directory):
     directory.write_files("a.txt", "notes.txt", "template.txt")
     directory.run_sync()

@@ -73,3 +73,8 @@ These machines leave no slack, so the share on the office's is still unmeasured.
 
 I assumed that e647a317 had the 7-bit step, and read its plans only after both pairs. A start script that had not been tried created no cluster, which cost five minutes.
 So the gap after a kill with 25 sessions was not measured. Neither were attached files: the converter could not start on these machines.
+
+## Open question
+
+What share of the office's mix is on time with the released code and the 8B's full shape? The only run that reached 57% used a [narrowed shape](seven-bit-passages.md#the-offices-mix)
+and an earlier build. For the reason at the top, this needs six machines and a client.

@@ -381,6 +381,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A mail with lone carriage returns stayed encoded after a banner](mail-with-lone-carriage-returns.md)
 - [No message named faint PDF text](faint-text-was-not-named.md)
 - [A picture over a scan did not hide its OCR layer](picture-over-a-scan.md)
+- [A substitute font moved text under a box](substitute-font-moved-text-under-a-box.md)
+- [Blurred words of a fax were disclosed, or cost the page its OCR layer](blurred-words-of-a-fax.md)
 - [An OCR layer disclosed a blurred word](blurred-word-in-an-ocr-layer.md)
 - [A poor scan lost correct words of its OCR layer](poor-scan-lost-words.md)
 - [A skewed OCR layer had split amounts and mixed lines](skewed-ocr-layer.md)

@@ -14,7 +14,7 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A program key revoked after the backup | No input has the revocation, and omitting all such keys would stop every program ([audit-entries-and-restored-sessions.md](audit-entries-and-restored-sessions.md)) |
 | A disabled account in a directory outage; the audit log's gaps | By design, and without expected failures: an outage must not sign the office out, no reply waits for a read's entry, and a client without a key must not fill the log |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
-| A blurred word of another script in an OCR layer | Its language may not be installed, so a failed recognition is no evidence ([blurred-word-in-an-ocr-layer.md](blurred-word-in-an-ocr-layer.md)) |
+| A patterned word of another script in an OCR layer | Its language may not be installed, so a failed recognition is no evidence ([blurred-word-in-an-ocr-layer.md](blurred-word-in-an-ocr-layer.md)) |
 | Word text under a box that LibreOffice omits or lays out differently | Only Word with the author's fonts has the author's layout ([text-under-a-box.md](text-under-a-box.md)) |
 | A large label that forms a word with the next | "C over" has the drawing of the ordinary drop caps "T here" and "S hall" ([drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
 | A court caption without "v." or a divider, above signature blocks | The parties' names above their blocks have the same drawing, and need that order ([caption-above-signature-blocks.md](caption-above-signature-blocks.md)) |

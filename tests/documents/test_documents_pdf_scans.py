@@ -1,11 +1,14 @@
 """A scan of low quality keeps the words of its OCR layer, unless its pixels contradict them."""
 
 import random
+import re
 
 import pytest
 from document_support import draw_pdf, scan_first_page
 from PIL import Image, ImageChops, ImageFilter
 from reportlab.lib.utils import ImageReader
+from reportlab.pdfbase.pdfmetrics import registerFont, stringWidth
+from reportlab.pdfbase.ttfonts import TTFont
 
 from documents.test_documents_pdf_drawing import CLAUSE, read_words
 from documents.test_documents_pdf_visibility import draw_clauses_and_fee, draw_cover, draw_scan
@@ -35,6 +38,11 @@ def convert_to_fax(scan):
     return ImageChops.blend(scan, noise, 0.2).point(lambda value: 255 * (value > 150))
 
 
+def blur_area(scan, bounds_in_points, radius):
+    bounds = [round(value * scan.width / 595) for value in bounds_in_points]
+    scan.paste(scan.crop(bounds).filter(ImageFilter.GaussianBlur(radius)), bounds)
+
+
 def read_searchable_scan(scan, draw_layer=draw_contract, **options):
     def paint(canvas):
         canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
@@ -55,8 +63,7 @@ def test_skewed_scan_keeps_underlined_words():
 
 def test_amount_with_one_blurred_digit_is_omitted():
     scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
-    bounds = [round(value * scan.width / 595) for value in (116.5, 842 - 611, 123.5, 842 - 596)]
-    scan.paste(scan.crop(bounds).filter(ImageFilter.GaussianBlur(7)), bounds)
+    blur_area(scan, (116.5, 842 - 611, 123.5, 842 - 596), radius=7)
     expected_text = " ".join([*CLAUSE * 5, "Fee [illegible] due"])
     assert read_searchable_scan(scan, draw_clauses_and_fee) == expected_text
 
@@ -80,3 +87,37 @@ def test_amount_that_was_edited_in_the_scan_is_omitted(printed_amount):
 def test_skewed_ocr_layer_keeps_its_words_in_order(skew_degrees):
     pdf = draw_pdf(lambda canvas: draw_contract(canvas, skew_degrees=skew_degrees))
     assert read_searchable_scan(scan_first_page(pdf), skew_degrees=skew_degrees) == " ".join(LINES)
+
+
+def blur_words(scan, words, radius):
+    """Blurs each occurrence of `words` in `scan`, which shows `draw_contract`."""
+    for index, line in enumerate(LINES):
+        for match in re.finditer(rf"\b({'|'.join(words)})\b", line):
+            left, right = (72 + stringWidth(line[:end], "Times-Roman", 9) for end in match.span())
+            blur_area(scan, (left - 1, 134 + 12 * index, right + 1, 145 + 12 * index), radius)
+    return scan
+
+
+@pytest.mark.parametrize("radius", [3, 4, 8])
+def test_fax_with_many_blurred_words_keeps_only_its_legible_words(radius):
+    blurred_words = ["tenant", "owner", "agent"]
+    scan = convert_to_fax(
+        blur_words(scan_first_page(draw_pdf(draw_contract)), blurred_words, radius)
+    )
+    actual_words = re.sub(r"\[illegible]|\|", "", read_searchable_scan(scan)).split()
+    assert actual_words == [word for word in " ".join(LINES).split() if word not in blurred_words]
+
+
+@pytest.mark.parametrize("word", ["αβγδ", "Иван", "été"])
+def test_only_the_blurred_occurrence_of_a_non_ascii_word_is_omitted(word):
+    registerFont(TTFont("DejaVu", "DejaVuSans.ttf"))
+
+    def draw_page(canvas, mode=0):
+        canvas.setFont("DejaVu", 12)
+        for y in (500, 486):
+            canvas.drawString(72, y, word, mode=mode)
+        draw_contract(canvas, mode)
+
+    scan = scan_first_page(draw_pdf(draw_page))
+    blur_area(scan, (70, 330, 110, 345), radius=7)
+    assert read_searchable_scan(scan, draw_page) == " ".join([*LINES, "[illegible]", word])

@@ -94,3 +94,39 @@ def test_box_elsewhere_removes_neither_embossed_nor_clipped_text():
     document = convert(rtf)
     assert "Monthly service charge of $7,700" in document["text"]
     assert "Signed by Acme" in document["text"]
+
+
+RECITAL = "The tenant shall pay the rent of $4,100 on the first day of each month. " * 12
+
+
+def build_rtf_with_box(font_name, origin, top_twips, empty_paragraph_count, is_anchor_empty):
+    """Returns RECITAL, which has 9 lines in Times New Roman, and a box of 60 points."""
+    box = rf"{{\shp{{\*\shpinst\shpleft0\shptop{top_twips}\shpright8600\shpwr3\shpfblwtxt0"
+    box += rf"\shpbottom{top_twips + 1200}\shpbxcolumn\shpby{origin}"
+    box += r"{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 0}}}}"
+    body = rf"{RECITAL}\par {box}" if is_anchor_empty else rf"{box}{RECITAL}\par "
+    body += r"\par " * empty_paragraph_count
+    return rf"{{\rtf1{{\fonttbl{{\f0 {font_name};}}}}\f0 {body}Signed.\par}}".encode()
+
+
+@pytest.mark.parametrize(
+    ("origin", "top_twips", "is_anchor_empty"), [("page", 4300, True), ("para", 2860, False)]
+)
+def test_substitute_font_moves_no_text_under_a_box(origin, top_twips, is_anchor_empty):
+    document = convert(build_rtf_with_box("Missing Font", origin, top_twips, 6, is_anchor_empty))
+    assert document["text"].split() == [*RECITAL.split(), "Signed."]
+
+
+@pytest.mark.parametrize(
+    ("font_name", "origin", "top_twips", "empty_paragraph_count"),
+    [
+        ("Times New Roman", "page", 2000, 6),
+        ("Missing Font", "para", 0, 6),
+        ("Missing Font", "page", 2000, 1),
+    ],
+)
+def test_covered_text_before_empty_paragraphs_is_omitted(
+    font_name, origin, top_twips, empty_paragraph_count
+):
+    rtf = build_rtf_with_box(font_name, origin, top_twips, empty_paragraph_count, False)
+    assert convert(rtf)["text"].count("$4,100") < 10

@@ -1,5 +1,7 @@
 """The issues in docs/known-issues.md that give the model a wrong text."""
 
+import random
+
 import pytest
 from document_support import (
     build_docx,
@@ -14,10 +16,11 @@ from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
 from documents.test_documents_pdf_cells import build_gapped_row_pdf
 from documents.test_documents_pdf_drawing import CLAUSE, draw_lines
-from documents.test_documents_pdf_layout import draw_tick_between_lines
+from documents.test_documents_pdf_layout import draw_drop_cap, draw_tick_between_lines
 from documents.test_documents_pdf_visibility import blur_amount, draw_clauses_and_fee
-from documents.test_documents_shapes import WHITE_BOX, build_anchor
+from documents.test_documents_shapes import WHITE_BOX, build_anchor, build_rtf_with_box
 from known_issues import check_known_issue, mark_known_issue
+from PIL import Image
 from reportlab.lib.utils import ImageReader
 
 
@@ -104,9 +107,11 @@ def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
 
 
 @mark_known_issue("only Latin letters and digits of an OCR layer are compared with the scan")
-def test_blurred_greek_word_is_omitted_from_an_ocr_layer():
+def test_patterned_greek_word_is_omitted_from_an_ocr_layer():
     scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
-    scan.paste(*blur_amount(scan))
+    patch, position = blur_amount(scan)
+    noise = random.Random(1).randbytes(patch.width * patch.height)
+    scan.paste(Image.frombytes("L", patch.size, noise), position)
 
     def paint(canvas):
         canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
@@ -147,3 +152,16 @@ def test_pdf_caption_without_versus_precedes_both_signature_blocks():
 
     text = convert(draw_pdf(paint))["text"]
     check_known_issue(text.index("STIPULATION") < text.index("By: Ann"), text)
+
+
+@mark_known_issue("a drop cap has the drawing of a label with a narrow gap")
+def test_pdf_name_with_a_drop_cap_is_joined():
+    pdf = draw_pdf(lambda canvas: draw_drop_cap(canvas, "C", "lark pays the rent.", gap=3))
+    text = convert(pdf)["text"]
+    check_known_issue(text.startswith("Clark"), text)
+
+
+@mark_known_issue("with the author's font, the box can be over the empty paragraphs")
+def test_covered_text_with_a_missing_font_before_empty_paragraphs_is_omitted():
+    text = convert(build_rtf_with_box("Missing Font", "page", 2000, 6, False))["text"]
+    check_known_issue(text.count("$4,100") < 12, text)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "documents/converter/docx/docx_shapes.h"
 #include "documents/converter/pdf/pdf_drawing.h"
 #include "documents/converter/symbol_fonts.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kMaxContextLength = 200;
 // A word with a shorter match, including its context, can be a generated list or page number.
 constexpr size_t kMinMatchLength = 6;
+constexpr double kSizeTolerancePoints = 1;  // Between a shape and its export.
 
 // The export's text without white space, in the order of drawing.
 struct RenderedText {
@@ -79,13 +81,47 @@ std::vector<size_t> FindBestMatches(std::u32string_view source, std::u32string_v
   return matches;
 }
 
+// Returns whether `pdf_bytes` has a font that `package` does not name, and that lacks the metrics
+// of one that it names.
+bool HasSubstituteFont(const DocxPackage& package, std::string_view pdf_bytes) {
+  static const std::map<std::string, std::string> metric_equivalents = {
+      {"Arial", "LiberationSans"},
+      {"TimesNewRoman", "LiberationSerif"},
+      {"CourierNew", "LiberationMono"},
+      {"Calibri", "Carlito"},
+      {"Cambria", "Caladea"}};
+  std::set<std::string> families;
+  for (const char* part : {"officeDocument", "styles", "theme"}) {
+    for (const pugi::xpath_node& match :
+         package.GetPart(part).select_nodes(".//rFonts/@ascii | .//latin/@typeface")) {
+      std::string family = match.attribute().value();
+      std::erase(family, ' ');
+      if (metric_equivalents.contains(family)) families.insert(metric_equivalents.at(family));
+      families.insert(std::move(family));
+    }
+  }
+  return !std::ranges::includes(families, ListPdfFontFamilies(pdf_bytes));
+}
+
 }  // namespace
 
-bool RemoveCoveredText(pugi::xml_node body, std::string_view pdf_bytes,
+bool RemoveCoveredText(const DocxPackage& package, std::string_view pdf_bytes,
                        const DocxContrast& contrast) {
   RenderedText rendered;
-  VisitPdfDrawings(pdf_bytes,
-                   [&](PdfDrawing drawing) { AppendPageText(std::move(drawing), rendered); });
+  const pugi::xml_node body = package.GetPart("officeDocument").child("body");
+  // A substitute font moves text into the space that the author reserved for a shape.
+  std::vector<ShapeSize> ignored_sizes = ListShapesWithReservedSpace(body);
+  if (!ignored_sizes.empty() && !HasSubstituteFont(package, pdf_bytes)) ignored_sizes.clear();
+  const auto is_ignored = [&](const std::pair<Rectangle, size_t>& area) {
+    return std::ranges::any_of(ignored_sizes, [&](const ShapeSize& size) {
+      return std::hypot(area.first.GetWidth() - size.width, area.first.GetHeight() - size.height) <
+             kSizeTolerancePoints;
+    });
+  };
+  VisitPdfDrawings(pdf_bytes, [&](PdfDrawing drawing) {
+    std::erase_if(drawing.painted_areas, is_ignored);
+    AppendPageText(std::move(drawing), rendered);
+  });
   // A text box is drawn after the paragraph that contains its anchor.
   std::vector<pugi::xml_node> elements;
   for (const char* query :

@@ -7,10 +7,10 @@
 
 namespace seqsplit {
 
-// Removes the words from `body` that are covered in `pdf_bytes`, a PDF export of the same document.
+// Removes the words from the body of `package` that are covered in `pdf_bytes`, its PDF export.
 // Returns whether it removed any. A run without `contrast` stays, because the export can lack its
 // background.
-bool RemoveCoveredText(pugi::xml_node body, std::string_view pdf_bytes,
+bool RemoveCoveredText(const DocxPackage& package, std::string_view pdf_bytes,
                        const DocxContrast& contrast);
 
 }  // namespace seqsplit

@@ -13,8 +13,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr double kEmuPerPoint = 12'700;
-
 std::string ReportUnreadObject(Document& document, std::string_view name) {
   AddWarning(document, fmt::format("Answers do not cover the embedded object \"{:.100}\". Save the "
                                    "document as PDF to include it.",

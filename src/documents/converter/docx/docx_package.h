@@ -13,6 +13,8 @@ struct zip;
 
 namespace seqsplit {
 
+constexpr double kEmuPerPoint = 12'700;
+
 // The XML parts of a DOCX file (ECMA-376, Part 2). Element and attribute names have no namespace
 // prefix, because producers differ in the prefixes that they choose. Not thread-safe.
 class DocxPackage {

@@ -25,4 +25,12 @@ class DocxLineIndex {
 // Returns whether an opaque shape or a picture in front of the text of `body` can overlap it.
 bool CanShapeCoverText(pugi::xml_node body);
 
+struct ShapeSize {
+  double width, height;  // In points.
+};
+
+// Returns the size of each shape in front of the text of `body` for which empty paragraphs at its
+// anchor reserve space.
+std::vector<ShapeSize> ListShapesWithReservedSpace(pugi::xml_node body);
+
 }  // namespace seqsplit

@@ -539,7 +539,7 @@ Document ExtractDocxPackageText(const DocxPackage& package, LostBackground lost_
     const DocxStyles styles(package);
     has_covered_text =
         pdf_bytes &&
-        RemoveCoveredText(body, *pdf_bytes, DocxContrast(package, styles, lost_background));
+        RemoveCoveredText(package, *pdf_bytes, DocxContrast(package, styles, lost_background));
   }
   DocxTextExtractor extractor(package, lost_background, {});
   Document document = extractor.ExtractDocument();

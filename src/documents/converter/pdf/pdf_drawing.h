@@ -72,6 +72,8 @@ struct PdfDrawing {
   bool has_drawn_lettering = false;    // One large path has several shapes, as a watermark has.
   bool has_unread_icon = false;        // A small path in a line of text is not read as a character.
   bool has_ambiguous_line = false;     // A line crosses glyphs that are not marked as deleted.
+  // Many words of the OCR layer are on blank paper: they were erased, or it is misaligned.
+  bool has_many_blank_words = false;
   bool has_ocr_layer =
       false;  // `glyphs` has the invisible text that a scanner laid over its image.
 };
@@ -81,5 +83,8 @@ PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number);
 // Calls `visit_page` for each page of the PDF file `bytes`, in order, unless the file is invalid or
 // has more than kMaxPdfPageCount pages.
 void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawing)>& visit_page);
+
+// Returns the PostScript names of the fonts in the PDF file `bytes`, without subset tag and style.
+std::set<std::string> ListPdfFontFamilies(std::string_view bytes);
 
 }  // namespace seqsplit

@@ -72,11 +72,18 @@ ImageRegion GetWordRegion(std::span<const PdfGlyph> word, double side_margin_em,
   return region;
 }
 
-// Returns whether the scan shows `word`. `is_printed` is its result of DetectPrintedWords.
-bool IsWordLegible(std::span<const PdfGlyph> word, bool is_printed,
-                   const RegionRecognizer& recognize_region) {
+std::u32string GetWordText(std::span<const PdfGlyph> word) {
   std::u32string text;
   for (const PdfGlyph& glyph : word) text += glyph.text;
+  return text;
+}
+
+// Returns whether the scan shows `word`.
+bool IsWordLegible(std::span<const PdfGlyph> word, WordAppearance appearance,
+                   const RegionRecognizer& recognize_region) {
+  if (appearance == WordAppearance::kBlurred) return false;
+  const bool is_printed = appearance == WordAppearance::kPrinted;
+  const std::u32string text = GetWordText(word);
   const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
   if (is_printed && !has_digit) return true;
   const std::string expected = NormalizeCharacters(text);
@@ -118,6 +125,37 @@ std::vector<std::span<const PdfGlyph>> SplitWords(std::span<const PdfGlyph> glyp
     words.push_back(glyphs.subspan(begin, end - begin));
   }
   return words;
+}
+
+// Returns whether the scan shows most printed `words` next to `hidden_glyphs` at their positions.
+// That holds if the hidden words were erased, but not if the layer is misaligned there.
+bool IsLayerAligned(std::span<const std::span<const PdfGlyph>> words,
+                    std::span<const WordAppearance> appearances,
+                    std::span<const PdfGlyph> hidden_glyphs,
+                    const RegionRecognizer& recognize_region) {
+  constexpr size_t kMinCharacterCount = 3;  // A shorter word can match by chance.
+  std::vector<std::span<const PdfGlyph>> candidates;
+  for (size_t index = 0; index < words.size(); ++index) {
+    if (words[index][0].is_in_ocr_layer && appearances[index] == WordAppearance::kPrinted &&
+        NormalizeCharacters(GetWordText(words[index])).size() >= kMinCharacterCount)
+      candidates.push_back(words[index]);
+  }
+  std::set<size_t> neighbor_indexes;
+  for (const PdfGlyph& glyph : hidden_glyphs) {
+    const size_t next_index = std::ranges::lower_bound(candidates, glyph.draw_index, {},
+                                                       [](std::span<const PdfGlyph> word) {
+                                                         return word[0].draw_index;
+                                                       }) -
+                              candidates.begin();
+    if (next_index > 0) neighbor_indexes.insert(next_index - 1);
+    if (next_index < candidates.size()) neighbor_indexes.insert(next_index);
+  }
+  const size_t match_count = std::ranges::count_if(neighbor_indexes, [&](size_t index) {
+    const RegionText result = recognize_region(GetWordRegion(candidates[index], 0.2, 0));
+    return NormalizeCharacters(ConvertToUtf32(result.text))
+        .contains(NormalizeCharacters(GetWordText(candidates[index])));
+  });
+  return 3 * match_count > 2 * neighbor_indexes.size();
 }
 
 // Returns the mean clockwise angle in radians between the layer's lines and the nearest axis. It
@@ -167,13 +205,19 @@ void DeskewOcrLayer(PdfDrawing& drawing) {
 Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing) {
   const std::vector<PdfGlyph> glyphs = drawing.glyphs;
   const std::vector<std::span<const PdfGlyph>> words = SplitWords(glyphs);
-  const std::vector<bool> is_printed = DetectPrintedWords(page_image.get(), words);
+  const std::vector<WordAppearance> appearances = ClassifyWordPixels(page_image.get(), words);
   SEQSPLIT_ASSIGN_OR_RETURN(const RegionRecognizer recognize_region,
                             CreateRegionRecognizer(std::move(page_image)));
+  if (drawing.has_many_blank_words &&
+      !IsLayerAligned(words, appearances, drawing.hidden_glyphs, recognize_region)) {
+    std::erase_if(drawing.glyphs, [](const PdfGlyph& glyph) { return glyph.is_in_ocr_layer; });
+    drawing.has_ocr_layer = false;
+    return {};
+  }
   drawing.glyphs.clear();
   for (size_t index = 0; index < words.size(); ++index) {
     const std::span<const PdfGlyph> word = words[index];
-    if (!word[0].is_in_ocr_layer || IsWordLegible(word, is_printed[index], recognize_region)) {
+    if (!word[0].is_in_ocr_layer || IsWordLegible(word, appearances[index], recognize_region)) {
       drawing.glyphs.insert(drawing.glyphs.end(), word.begin(), word.end());
       continue;
     }

@@ -7,6 +7,7 @@ namespace seqsplit {
 
 // Replaces each word of the OCR layer of `drawing` that `page_image` does not show by
 // "[illegible]". Only numbers and words without the strokes of print are recognized again.
+// Removes a misaligned layer, and clears `has_ocr_layer`.
 Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing);
 
 // Rotates the glyphs of `drawing` about the page's center until the lines of its OCR layer are

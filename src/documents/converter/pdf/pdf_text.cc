@@ -3,6 +3,7 @@
 #include <Annot.h>
 #include <ErrorCodes.h>
 #include <FileSpec.h>
+#include <FontInfo.h>
 #include <GfxFont.h>
 #include <GlobalParams.h>
 #include <PDFDoc.h>
@@ -266,6 +267,19 @@ void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawin
     visit_page(reader.TakePage(number).drawing);
     ReportPageProgress({number, pdf->getNumPages()});
   }
+}
+
+std::set<std::string> ListPdfFontFamilies(std::string_view bytes) {
+  const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
+  if (!pdf->isOk()) return {};
+  std::set<std::string> families;
+  for (FontInfo* pointer : FontInfoScanner(pdf.get()).scan(pdf->getNumPages())) {
+    const std::unique_ptr<FontInfo> font(pointer);
+    std::string name = font->getName().value_or("");
+    name.erase(0, name.find('+') + 1);
+    families.insert(name.substr(0, name.find('-')));
+  }
+  return families;
 }
 
 int ChooseOcrResolution(PDFDoc& pdf, int page_number) {

@@ -51,10 +51,9 @@ bool IsNarrow(const PdfGlyph& glyph) {
 
 // An OCR layer paints nothing, so its words count as visible unless they are covered or on blank
 // paper. Its glyph positions are approximate, so one glyph is no evidence. Returns false, and
-// leaves `is_visible` unchanged, if many words are on blank paper: only a new OCR can tell whether
-// they were erased or the layer is misaligned. The same holds for a word under a non-uniform image.
+// leaves `is_visible` unchanged, if a word is under a non-uniform image, which needs a new OCR.
 bool MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
-                         const PdfDrawing& drawing, std::vector<bool>& is_visible) {
+                         PdfDrawing& drawing, std::vector<bool>& is_visible) {
   constexpr size_t kMinHiddenRunLength = 3;
   constexpr double kMinMisalignedWordShare = 0.04;  // One word of each line.
   const std::vector<PaintedGlyph>& glyphs = page.glyphs;
@@ -95,10 +94,9 @@ bool MarkVisibleOcrWords(const PageGlyphs& page, const PageRendering& rendering,
     ++word_count;
     blank_word_count += !has_cover && std::ranges::count(word, false) > 0;
   }
-  if (blank_word_count >= kMinOcrLayerLineCount &&
-      static_cast<double>(blank_word_count) >=
-          kMinMisalignedWordShare * static_cast<double>(word_count))
-    return false;
+  drawing.has_many_blank_words = blank_word_count >= kMinOcrLayerLineCount &&
+                                 static_cast<double>(blank_word_count) >=
+                                     kMinMisalignedWordShare * static_cast<double>(word_count);
   is_visible = std::move(result);
   return true;
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 namespace seqsplit {
 namespace {
@@ -21,6 +22,8 @@ constexpr double kMinEdgeShare = 0.4;         // Of the contrast, between sample
 constexpr double kMaxInkShare = 0.42;
 constexpr double kMaxGapInkShare = 0.45;  // Relative to the window's column with the most ink.
 constexpr int kMaxStrokeWidth = 8;
+// Relative to the upper quartile of the page's words. See journal/bugs/blurred-words-of-a-fax.md.
+constexpr double kMinRelativeInk = 0.55, kMaxBlurredRelativeEdge = 0.33;
 
 using SampleColumn = std::array<int, kColumnHeight>;
 
@@ -55,14 +58,32 @@ std::vector<SampleColumn> SampleWord(Pix* image, std::span<const PdfGlyph> word)
   return columns;
 }
 
-// Returns the range of the gray values in `window`, or 0 if they do not form strokes of letters.
-int MeasureStrokeContrast(std::span<const SampleColumn> window) {
+// Returns the darkest and the lightest value in `window`.
+std::pair<int, int> FindGrayRange(std::span<const SampleColumn> window) {
   int darkest = 255, lightest = 0;
   for (const SampleColumn& column : window) {
     darkest = std::min(darkest, std::ranges::min(column));
     lightest = std::max(lightest, std::ranges::max(column));
   }
-  int max_edge = 0, stroke_width = 0;
+  return {darkest, lightest};
+}
+
+// Returns the largest difference between samples of `window` that are `column_step` columns and
+// `row_step` rows apart.
+int MeasureMaxEdge(std::span<const SampleColumn> window, size_t column_step, int row_step) {
+  int max_edge = 0;
+  for (size_t column = column_step; column < window.size(); ++column) {
+    for (int row = row_step; row < kColumnHeight; ++row)
+      max_edge = std::max(
+          max_edge, std::abs(window[column][row] - window[column - column_step][row - row_step]));
+  }
+  return max_edge;
+}
+
+// Returns the range of the gray values in `window`, or 0 if they do not form strokes of letters.
+int MeasureStrokeContrast(std::span<const SampleColumn> window) {
+  const auto [darkest, lightest] = FindGrayRange(window);
+  int stroke_width = 0;
   int ink_count = 0, min_column_ink_count = kColumnHeight, max_column_ink_count = 0;
   // The side of the largest square of ink that ends in each row of the current column.
   std::array<int, kColumnHeight + 1> square_sides{};
@@ -77,7 +98,6 @@ int MeasureStrokeContrast(std::span<const SampleColumn> window) {
           is_ink ? 1 + std::min({square_sides[row], previous_sides[row], previous_sides[row + 1]})
                  : 0;
       stroke_width = std::max(stroke_width, square_sides[row + 1]);
-      if (column >= 2) max_edge = std::max(max_edge, std::abs(value - window[column - 2][row]));
     }
     ink_count += column_ink_count;
     min_column_ink_count = std::min(min_column_ink_count, column_ink_count);
@@ -85,7 +105,7 @@ int MeasureStrokeContrast(std::span<const SampleColumn> window) {
   }
   const int contrast = lightest - darkest;
   const bool has_strokes =
-      max_edge >= kMinEdgeShare * contrast && stroke_width <= kMaxStrokeWidth &&
+      MeasureMaxEdge(window, 2, 0) >= kMinEdgeShare * contrast && stroke_width <= kMaxStrokeWidth &&
       ink_count <= kMaxInkShare * kColumnHeight * static_cast<double>(window.size()) &&
       min_column_ink_count <= kMaxGapInkShare * max_column_ink_count &&
       max_column_ink_count < kColumnHeight - kSideMargin;
@@ -120,22 +140,62 @@ int MeasureWordContrast(std::span<const SampleColumn> columns) {
   return HasBlurredCharacter(columns, contrast) ? 0 : contrast;
 }
 
+struct WordMeasurements {
+  double stroke_contrast = 0;
+  double mean_darkness = 0;  // Relative to the lightest sample.
+  double max_edge = 0;
+  bool has_soft_edges = false;
+};
+
+WordMeasurements MeasureWord(std::span<const SampleColumn> columns) {
+  if (columns.empty()) return {};
+  double sample_sum = 0;
+  for (const SampleColumn& column : columns)
+    sample_sum += std::reduce(column.begin(), column.end());
+  // The border of a blurred area is sharp, so edges are measured without the ends of the word.
+  const size_t margin = std::min<size_t>(columns.size() / 4, kWindowWidth / 3);
+  const auto middle = columns.subspan(margin, columns.size() - 2 * margin);
+  const auto [darkest, lightest] = FindGrayRange(middle);
+  // A character can consist of horizontal strokes.
+  const double max_edge = std::max(MeasureMaxEdge(middle, 2, 0), MeasureMaxEdge(middle, 0, 2));
+  return {
+      .stroke_contrast = static_cast<double>(MeasureWordContrast(columns)),
+      .mean_darkness = lightest - sample_sum / static_cast<double>(columns.size() * kColumnHeight),
+      .max_edge = max_edge,
+      .has_soft_edges = MeasureMaxEdge(middle, 2, 0) < kMinEdgeShare * (lightest - darkest)};
+}
+
+// Returns the upper quartile of `field` among the `words` with strokes, or 0 if there is none.
+double ComputeUpperQuartile(std::span<const WordMeasurements> words,
+                            double WordMeasurements::* field) {
+  std::vector<double> values;
+  for (const WordMeasurements& word : words)
+    if (word.stroke_contrast > 0) values.push_back(word.*field);
+  std::ranges::sort(values);
+  return values.empty() ? 0 : values[values.size() * 3 / 4];
+}
+
 }  // namespace
 
-std::vector<bool> DetectPrintedWords(Pix* page_image,
-                                     std::span<const std::span<const PdfGlyph>> words) {
-  std::vector<int> contrasts(words.size());
+std::vector<WordAppearance> ClassifyWordPixels(Pix* page_image,
+                                               std::span<const std::span<const PdfGlyph>> words) {
+  std::vector<WordMeasurements> measurements(words.size());
   for (size_t index = 0; index < words.size(); ++index)
-    contrasts[index] = MeasureWordContrast(SampleWord(page_image, words[index]));
-  std::vector<int> sorted_contrasts = contrasts;
-  std::erase(sorted_contrasts, 0);
-  std::ranges::sort(sorted_contrasts);
-  std::vector<bool> is_printed(words.size());
-  if (sorted_contrasts.empty()) return is_printed;
-  const int page_contrast = sorted_contrasts[sorted_contrasts.size() * 3 / 4];
-  for (size_t index = 0; index < words.size(); ++index)
-    is_printed[index] = contrasts[index] >= kMinRelativeContrast * page_contrast;
-  return is_printed;
+    measurements[index] = MeasureWord(SampleWord(page_image, words[index]));
+  const double page_contrast =
+      ComputeUpperQuartile(measurements, &WordMeasurements::stroke_contrast);
+  const double page_darkness = ComputeUpperQuartile(measurements, &WordMeasurements::mean_darkness);
+  const double page_edge = ComputeUpperQuartile(measurements, &WordMeasurements::max_edge);
+  std::vector<WordAppearance> appearances(words.size());
+  std::ranges::transform(measurements, appearances.begin(), [&](const WordMeasurements& word) {
+    if (word.stroke_contrast > 0 && word.stroke_contrast >= kMinRelativeContrast * page_contrast &&
+        word.mean_darkness >= kMinRelativeInk * page_darkness)
+      return WordAppearance::kPrinted;
+    return word.has_soft_edges && word.max_edge < kMaxBlurredRelativeEdge * page_edge
+               ? WordAppearance::kBlurred
+               : WordAppearance::kUncertain;
+  });
+  return appearances;
 }
 
 }  // namespace seqsplit

@@ -1,4 +1,4 @@
-"""The issues in docs/known-issues.md that concern the contents of answers."""
+"""The README's known issues that concern the contents of answers."""
 
 import random
 

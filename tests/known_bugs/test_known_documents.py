@@ -1,4 +1,4 @@
-"""The issues in docs/known-issues.md that give the model a wrong text."""
+"""The README's known issues that give the model a wrong text."""
 
 import random
 

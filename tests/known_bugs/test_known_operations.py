@@ -1,4 +1,4 @@
-"""The issues in docs/known-issues.md that concern membership."""
+"""The README's known issues that concern membership."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""The issues in docs/known-issues.md that concern search, passages and stored contexts."""
+"""The README's known issues that concern search, passages and stored contexts."""
 
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 

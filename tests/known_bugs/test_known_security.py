@@ -1,4 +1,4 @@
-"""The issues in docs/known-issues.md that concern keys and erasure."""
+"""The README's known issues that concern keys and erasure."""
 
 from api.test_stated_limits import get_key_status, roll_back_revocation
 from directory_support import LocalDirectory, sign_in

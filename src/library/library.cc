@@ -132,10 +132,12 @@ Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std:
   if (const auto found = table->files.find(file.id); found != table->files.end()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, IsBeingWritten(*found->second));
     if (!is_unfinished) {
-      Result<FileInfo> updated = UpdateFile(user, file);
+      Result<FileInfo> updated =
+          UpdateFile(user, file.owner_id, file.id, [](FileInfo&) { return Status(); });
       if (updated || updated.error().code != ErrorCode::kNotFound) return updated;
     }
-    file.revision = found->second->revision + 1;
+    file = *found->second;
+    ++file.revision;
   } else if (table->files.size() >= kMaxOwnerFileCount) {
     return MakeError(ErrorCode::kLimitExceeded, "A matter or a person can have {} files.",
                      kMaxOwnerFileCount);
@@ -159,20 +161,20 @@ Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std:
   return file;
 }
 
-Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const FileInfo& file) {
-  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(file.owner_id));
-  const auto found = table->files.find(file.id);
+Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string& owner_id,
+                                     const std::string& file_id,
+                                     const std::function<Status(FileInfo&)>& change) {
+  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
+  const auto found = table->files.find(file_id);
   if (found == table->files.end())
     return table->is_complete ? MakeUnknownFileError() : MakeUnreachableFileError();
   const FileInfo& current = *found->second;
   FileInfo updated = current;
-  updated.attributes_json = file.attributes_json;
-  if (!file.batch_id.empty()) updated.batch_id = file.batch_id;
+  SEQSPLIT_RETURN_IF_ERROR(change(updated));
   // Without a change, the announcement still confirms that of an earlier attempt.
   SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, updated, [&]() -> Status {
-    if (updated.attributes_json == current.attributes_json && updated.batch_id == current.batch_id)
-      return {};
+    if (updated == current) return {};
     // The earlier manifest stays, because a running backup can have passed the new one's ID.
     ++updated.revision;
     return WriteManifest(client_, updated);

@@ -44,14 +44,16 @@ class Library final : public LibraryReader {
 
   // Returns the stored file once two machines have it, and every node lists it. `file` needs
   // `owner_id`, which is a matter's or that of `user`, and `name`. Without an `id` it gets a new
-  // one. If the owner has that ID already, only the attributes and the batch ID are changed.
+  // one. If the owner has that ID already, the stored file is returned unchanged.
   // `text` is a result of BuildFileText, or empty.
   Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
                              const FileText& text);
 
-  // Gives a file of `file.owner_id` the attributes and any batch ID of `file`. Fails with
-  // kNotFound.
-  Result<FileInfo> UpdateFile(const LibraryUser& user, const FileInfo& file);
+  // Applies `change` to the current version of a file. It may set `name`, `attributes_json`,
+  // `sync_sources_json`, `text_encoding` and `batch_id`. Fails with kNotFound, or as `change` does.
+  Result<FileInfo> UpdateFile(const LibraryUser& user, const std::string& owner_id,
+                              const std::string& file_id,
+                              const std::function<Status(FileInfo&)>& change);
 
   // True if a write of `file` has not ended, so that it can still be erased as interrupted.
   Result<bool> IsBeingWritten(const FileInfo& file) { return writer_.IsWriteLogged(file.blob_id); }

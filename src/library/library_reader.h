@@ -52,7 +52,7 @@ struct FileText {
   std::vector<std::string> warnings;
 };
 
-// The bytes, text and name of an ID never change, and are the same under each of its owners.
+// The bytes and text of an ID never change, and are the same under each of its owners.
 struct FileInfo {
   std::string id;        // "file-" and 24 hexadecimal digits.
   std::string owner_id;  // A matter's ID, or a person's for an upload outside any matter.
@@ -61,7 +61,9 @@ struct FileInfo {
   std::string sha256;  // Of the bytes, in hexadecimal.
   std::string uploader_id;
   std::string attributes_json = "{}";
-  std::string batch_id;
+  std::string sync_sources_json;  // See api/library/sync_sources.h.
+  std::string text_encoding;      // The one that its upload named, if any.
+  std::string batch_id;           // Of the batch that added it to its matter.
   int64_t created_unix_ms = 0;
   size_t byte_count = 0;
   size_t text_byte_count = 0;  // 0 if the file has no text, so there is nothing to index.
@@ -77,6 +79,8 @@ struct FileInfo {
   int first_readable_rotation = 0;
   std::vector<std::string> byte_part_ids;
   std::vector<std::string> text_part_ids;
+
+  bool operator==(const FileInfo&) const = default;
 };
 
 // An immutable snapshot of one owner's files.

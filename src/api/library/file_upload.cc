@@ -68,6 +68,14 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
   return upload;
 }
 
+Result<FileInfo> UpdateAttributes(const LibraryUser& user, Library& library, const FileInfo& file) {
+  return library.UpdateFile(user, file.owner_id, file.id, [&](FileInfo& stored) {
+    stored.attributes_json = file.attributes_json;
+    if (!file.batch_id.empty()) stored.batch_id = file.batch_id;
+    return Status();
+  });
+}
+
 // Returns the file that an earlier upload of the same bytes to the same `path` attribute stored.
 // If that upload has not ended, `upload` only gets its ID.
 ApiResult<std::optional<FileInfo>> UpdateEqualFile(const LibraryUser& user, Library& library,
@@ -90,7 +98,7 @@ ApiResult<std::optional<FileInfo>> UpdateEqualFile(const LibraryUser& user, Libr
     file.id = id;
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, library.IsBeingWritten(*stored));
     if (is_unfinished) break;
-    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo updated, library.UpdateFile(user, file));
+    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo updated, UpdateAttributes(user, library, file));
     return updated;
   }
   return std::nullopt;
@@ -121,12 +129,15 @@ Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std:
 
 Result<FileInfo> CopyFile(const LibraryUser& user, Library& library, const FileInfo& source,
                           const std::string& matter_id) {
-  if (source.owner_id == matter_id) return library.UpdateFile(user, source);
+  if (source.owner_id == matter_id) return UpdateAttributes(user, library, source);
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library.ReadBytes(source));
   SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(source));
   FileInfo copy = source;
   copy.owner_id = matter_id;
-  return library.StoreFile(user, std::move(copy), bytes, text);
+  SEQSPLIT_ASSIGN_OR_RETURN(FileInfo stored, library.StoreFile(user, copy, bytes, text));
+  if (stored.attributes_json == copy.attributes_json && stored.batch_id == copy.batch_id)
+    return stored;
+  return UpdateAttributes(user, library, copy);
 }
 
 }  // namespace

@@ -88,11 +88,16 @@ ApiResult<HttpResponse> UpdateMatterFile(RequestContext& context, Library& libra
   SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
-  FileInfo file{
-      .id = context.child_id, .owner_id = context.id, .attributes_json = ParseAttributes(fields)};
+  const std::string attributes_json = ParseAttributes(fields);
   if (!body.contains("attributes")) fields.RejectValue("attributes", "an object or null");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  SEQSPLIT_ASSIGN_OR_RETURN(file, library.UpdateFile(GetLibraryUser(context), file));
+  const auto set_attributes = [&](FileInfo& file) {
+    file.attributes_json = attributes_json;
+    return Status();
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const FileInfo file,
+      library.UpdateFile(GetLibraryUser(context), context.id, context.child_id, set_attributes));
   return BuildJsonResponse(FormatMatterFile(file));
 }
 

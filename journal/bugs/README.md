@@ -2,6 +2,11 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [A program key made its own successor, and a restore revived revoked ones](credentials-outlived-their-revocation.md)
+- [One failed check of the directory stopped every revocation](failed-directory-check-stopped-revocations.md)
+- [Hidden accounts lost their program keys for good](hidden-accounts-lost-program-keys.md)
+- [Disabled accounts kept their keys, and members could not sign in](misread-account-status.md)
+- [The sync locked the service account](sync-locked-the-service-account.md)
 - [A paused virtual machine answered on an expired lease](stopped-clock.md)
 - [Restores skipped inputs, and merges revived or opened records](restore-and-merge-gaps.md)
 - [A survivor undid changes that restored nodes had confirmed](survivor-undid-confirmed-changes.md)

@@ -11,7 +11,6 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
 | An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
-| A program key revoked after the backup | No input has the revocation, and omitting all such keys would stop every program ([audit-entries-and-restored-sessions.md](audit-entries-and-restored-sessions.md)) |
 | A disabled account in a directory outage; the audit log's gaps | By design, and without expected failures: an outage must not sign the office out, no reply waits for a read's entry, and a client without a key must not fill the log |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A patterned word of another script in an OCR layer | Its language may not be installed, so a failed recognition is no evidence ([blurred-word-in-an-ocr-layer.md](blurred-word-in-an-ocr-layer.md)) |

@@ -14,6 +14,13 @@ namespace {
 
 using nlohmann::json;
 
+void PrintUnconfirmedProgramKeys(const json& person) {
+  for (const json& key : person.value("unconfirmed_program_keys", json::array())) {
+    fmt::print("{0:<22}{1:<9}{2:?} of {3:?} (disabled until `keys confirm {0}`)\n",
+               key.value("id", ""), "program", key.value("name", ""), person.value("name", ""));
+  }
+}
+
 Status PrintList(const ClusterEndpoints& endpoints, const std::string& path) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json list, RequestJson(endpoints, {.path = path}));
   fmt::print("{:<22}{:<9}NAME\n", "ID", "ROLE");
@@ -28,6 +35,7 @@ Status PrintList(const ClusterEndpoints& endpoints, const std::string& path) {
                group.is_string() ? fmt::format(" in group {:?}", group.get<std::string>()) : "",
                deadline_ms > 0 ? fmt::format(" with {} ms for whole documents", deadline_ms) : "",
                item.value("is_disabled", false) ? " (disabled until `keys confirm`)" : "");
+    PrintUnconfirmedProgramKeys(item);
   }
   return {};
 }
@@ -89,10 +97,17 @@ Status RotateKey(const ClusterEndpoints& endpoints, const std::string& id, json 
   return {};
 }
 
-// Each of `selectors` is a key's ID, a person's ID or a name. Without any, every key is confirmed.
+// Each of `selectors` is a key's ID, a person's ID or a name. Without any, every key but the
+// program keys is confirmed: only their person knows whether they had revoked one.
 Status ConfirmKeys(const ClusterEndpoints& endpoints, const std::vector<std::string>& selectors) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json list, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
-  const json keys = list.value("data", json::array());
+  json keys = list.value("data", json::array());
+  for (const json& person : list.value("data", json::array())) {
+    for (json key : person.value("unconfirmed_program_keys", json::array())) {
+      key["is_disabled"] = true;
+      if (std::ranges::count(selectors, key.value("id", "")) > 0) keys.push_back(std::move(key));
+    }
+  }
   const auto is_match = [](const json& key, const std::string& selector) {
     return key.value("id", "") == selector || key.value("person_id", "") == selector ||
            key.value("name", "") == selector;
@@ -118,6 +133,8 @@ Status ConfirmKeys(const ClusterEndpoints& endpoints, const std::vector<std::str
   }
   SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, {"POST", "/v1/admin/confirmed_keys", body}));
   fmt::print("{}", output.empty() ? "None of these keys is disabled.\n" : output);
+  SEQSPLIT_ASSIGN_OR_RETURN(const json people, RequestJson(endpoints, {.path = "/v1/admin/keys"}));
+  std::ranges::for_each(people.value("data", json::array()), PrintUnconfirmedProgramKeys);
   return {};
 }
 
@@ -172,7 +189,9 @@ CommandAction DefineKeys(CLI::App& parser) {
       parser.add_subcommand("confirm", "Enable keys that a restore or a merge added")
           ->require_option(1);
   confirm->add_option("keys", options->selectors, "IDs or names from `keys list`");
-  confirm->add_flag("--all")->description("Every disabled key")->disable_flag_override();
+  confirm->add_flag("--all")
+      ->description("Every disabled key, except program keys")
+      ->disable_flag_override();
   return BindToCluster(parser, [=](const ClusterEndpoints& endpoints) -> Status {
     if (list->parsed()) return PrintList(endpoints, "/v1/admin/keys");
     if (create->parsed()) return IssueKey(endpoints, "/v1/admin/keys", options->body);

@@ -1,13 +1,10 @@
 #include "directory/directory_client.h"
 
-#include <fmt/chrono.h>
-#include <strings.h>
-
 #include <algorithm>
-#include <charconv>
 #include <ctime>
 
 #include "base/bytes.h"
+#include "directory/account_status.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -15,33 +12,41 @@ namespace {
 
 constexpr const char* kActiveDirectoryCapability = "1.2.840.113556.1.4.800";
 constexpr const char* kNestedMemberOfAttribute = "memberOf:1.2.840.113556.1.4.1941:";
+constexpr const char* kNestedMemberAttribute = "member:1.2.840.113556.1.4.1941:";
 constexpr size_t kMaxNameBytes = 200;
 
-// Returns 0 for an absent attribute.
-int64_t ReadInteger(const LdapEntry& entry, const std::string& name) {
-  const std::string& text = entry.GetValue(name);
-  int64_t value = 0;
-  std::from_chars(text.data(), text.data() + text.size(), value);
-  return value;
+// The server evaluates the membership, because only it has the rules for comparing two DNs.
+LdapSearch BuildDirectMembershipSearch(const LdapEntry& account, const std::string& group_dn) {
+  std::string filters =
+      FormatEqualityFilter("member", account.dn) + FormatEqualityFilter("uniqueMember", account.dn);
+  for (const std::string& uid : account.values.at("uid")) {
+    if (!uid.empty()) filters += FormatEqualityFilter("memberUid", uid);
+  }
+  return {.base_dn = group_dn, .filter = fmt::format("(|{})", filters)};
 }
 
-// A lockout after wrong passwords does not count, because anybody can cause one.
-bool IsDisabled(const LdapEntry& entry) {
-  constexpr int64_t kAccountDisableFlag = 2;
-  constexpr int64_t kWindowsTicksPerSecond = 10'000'000;
-  constexpr int64_t kWindowsEpochUnixS = -11'644'473'600;
-  constexpr int64_t kSecondsPerDay = 86'400;
-  const std::time_t unix_s = std::time(nullptr);
-  const int64_t expiry_ticks = ReadInteger(entry, "accountExpires");
-  const int64_t expiry_day = ReadInteger(entry, "shadowExpire");
-  const std::string& end_time = entry.GetValue("pwdEndTime");
-  return (ReadInteger(entry, "userAccountControl") & kAccountDisableFlag) != 0 ||
-         (expiry_ticks > 0 &&
-          expiry_ticks / kWindowsTicksPerSecond + kWindowsEpochUnixS <= unix_s) ||
-         (expiry_day > 0 && expiry_day <= unix_s / kSecondsPerDay) ||
-         (!end_time.empty() && end_time <= fmt::format("{:%Y%m%d%H%M%S}Z", fmt::gmtime(unix_s))) ||
-         entry.GetValue("pwdAccountLockedTime").starts_with("00000101") ||
-         strcasecmp(entry.GetValue("nsAccountLock").c_str(), "true") == 0;
+// Active Directory presents a hidden attribute as absent, so both sides of the link are searched.
+// Neither has the primary group, whose SID is the account's with another last 32-bit number.
+Result<std::vector<LdapSearch>> BuildNestedMembershipSearches(const LdapEntry& account,
+                                                              const std::string& group_dn) {
+  constexpr size_t kRelativeIdByteCount = 4;
+  std::string sid = account.GetValue("objectSid");
+  const std::optional<int64_t> primary_group_id = account.GetInteger("primaryGroupID");
+  if (sid.size() < kRelativeIdByteCount || !primary_group_id) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "The service account cannot read objectSid or primaryGroupID of {:?}.",
+                     account.dn);
+  }
+  for (size_t index = 0; index < kRelativeIdByteCount; ++index)
+    sid[sid.size() - kRelativeIdByteCount + index] =
+        static_cast<char>(*primary_group_id >> 8 * index);
+  const std::string member_filter = FormatEqualityFilter(kNestedMemberOfAttribute, group_dn);
+  return std::vector<LdapSearch>{
+      {.base_dn = account.dn, .filter = member_filter},
+      {.base_dn = fmt::format("<SID={}>", EncodeHex(sid)),
+       .filter = fmt::format("(|{}{})", FormatEqualityFilter("distinguishedName", group_dn),
+                             member_filter)},
+      {.base_dn = group_dn, .filter = FormatEqualityFilter(kNestedMemberAttribute, account.dn)}};
 }
 
 std::string ReadName(const LdapEntry& entry, const std::string& attribute) {
@@ -70,7 +75,7 @@ Result<DirectoryClient> DirectoryClient::Connect(const DirectoryConfiguration& c
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_bound,
                               connection.Bind(configuration.bind_dn, configuration.bind_password));
     if (!is_bound) {
-      return MakeError(ErrorCode::kUnavailable, "{} rejects bind_dn {:?} or its password.", url,
+      return MakeError(ErrorCode::kUnauthenticated, "{} rejects bind_dn {:?} or its password.", url,
                        configuration.bind_dn);
     }
   }
@@ -82,7 +87,7 @@ Result<DirectoryClient> DirectoryClient::Connect(const DirectoryConfiguration& c
   return DirectoryClient(configuration, std::move(connection), is_active_directory);
 }
 
-Status DirectoryClient::CheckVisibility() {
+Status DirectoryClient::CheckAccountVisibility() {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<LdapEntry> accounts,
                             SearchAccounts(fmt::format("({}=*)", configuration_.id_attribute)));
   if (accounts.empty()) {
@@ -91,19 +96,50 @@ Status DirectoryClient::CheckVisibility() {
                      configuration_.username_attribute, configuration_.id_attribute,
                      configuration_.base_dn);
   }
-  // Only groups of these two classes can be empty.
-  constexpr const char* kGroupFilter =
-      "(|(member=*)(uniqueMember=*)(objectClass=group)(objectClass=posixGroup))";
-  for (const auto* group_dns : {&configuration_.user_groups, &configuration_.admin_groups}) {
-    for (const std::string& group_dn : *group_dns) {
-      SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<LdapEntry> groups,
-                                connection_.Search({.base_dn = group_dn, .filter = kGroupFilter}));
-      if (!groups.empty()) continue;
-      return MakeError(ErrorCode::kUnavailable, "{:?} is not a group with readable members.",
-                       group_dn);
-    }
+  if (!is_active_directory_) return {};
+  // The service account can always read its own status, so that takes a second account.
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<LdapEntry> readable_accounts,
+                            SearchAccounts("(userAccountControl=*)"));
+  if (readable_accounts.size() == accounts.size()) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "The service account cannot read userAccountControl under base_dn {:?}, so it "
+                   "would miss disabled accounts.",
+                   configuration_.base_dn);
+}
+
+// Fails unless the group's members are readable.
+Result<bool> DirectoryClient::IsGroupEmpty(const std::string& group_dn) {
+  // An Active Directory group does not list the accounts whose primary group it is.
+  const char* member_filter =
+      is_active_directory_ ? "(objectClass=group)" : "(|(member=*)(uniqueMember=*)(memberUid=*))";
+  // A test of an unreadable attribute is Undefined, and so is its negation (RFC 4511, 4.5.1.7).
+  constexpr const char* kEmptyGroupFilter =
+      "(|(&(objectClass=posixGroup)(!(memberUid=*))(!(member=*)))"
+      "(&(objectClass=groupOfUniqueNames)(!(uniqueMember=*)))"
+      "(&(|(objectClass=groupOfNames)(objectClass=groupOfMembers)(objectClass=groupOfEntries)"
+      "(objectClass=group))(!(member=*))))";
+  for (const bool is_empty : {false, true}) {
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        const std::vector<LdapEntry> groups,
+        connection_.Search(
+            {.base_dn = group_dn, .filter = is_empty ? kEmptyGroupFilter : member_filter}));
+    if (!groups.empty()) return is_empty;
   }
-  return {};
+  return MakeError(ErrorCode::kUnavailable, "{:?} is not a group with readable members.", group_dn);
+}
+
+void DirectoryClient::CheckGroupVisibility(GroupVisibility& visibility) {
+  const auto check_groups = [&](const std::vector<std::string>& group_dns, bool& are_readable) {
+    for (const std::string& group_dn : group_dns) {
+      const Result<bool> is_empty = IsGroupEmpty(group_dn);
+      visibility.has_empty_group |= is_empty.value_or(false);
+      if (is_empty.has_value()) continue;
+      are_readable = false;
+      visibility.problems.insert(is_empty.error().message);
+    }
+  };
+  check_groups(configuration_.user_groups, visibility.are_user_groups_readable);
+  check_groups(configuration_.admin_groups, visibility.are_admin_groups_readable);
 }
 
 Result<std::optional<DirectoryAccount>> DirectoryClient::FindAccountByUsername(
@@ -122,14 +158,16 @@ Result<std::optional<DirectoryAccount>> DirectoryClient::FindAccountById(const s
 }
 
 Result<std::vector<LdapEntry>> DirectoryClient::SearchAccounts(const std::string& filter) {
+  std::vector<std::string> attributes = ListStatusAttributes();
+  attributes.insert(attributes.end(),
+                    {configuration_.id_attribute, configuration_.username_attribute, "displayName",
+                     "cn", "uid", "objectSid", "primaryGroupID"});
   return connection_.Search(
       {.base_dn = configuration_.base_dn,
        .includes_subtree = true,
        .filter = fmt::format("(&{}({}=*){})", filter, configuration_.username_attribute,
                              is_active_directory_ ? "(objectCategory=person)" : ""),
-       .attributes = {configuration_.id_attribute, configuration_.username_attribute, "displayName",
-                      "cn", "uid", "userAccountControl", "accountExpires", "shadowExpire",
-                      "pwdEndTime", "pwdAccountLockedTime", "nsAccountLock"},
+       .attributes = std::move(attributes),
        .max_entry_count = 2});
 }
 
@@ -148,7 +186,9 @@ Result<std::optional<DirectoryAccount>> DirectoryClient::FindAccount(const std::
   }
   if (account.display_name.empty()) account.display_name = ReadName(entry, "cn");
   if (account.display_name.empty()) account.display_name = account.username;
-  if (IsDisabled(entry)) return account;
+  SEQSPLIT_ASSIGN_OR_RETURN(const bool is_disabled,
+                            IsAccountDisabled(entry, is_active_directory_, std::time(nullptr)));
+  if (is_disabled) return account;
   account.access = AccountAccess::kAdmin;
   SEQSPLIT_ASSIGN_OR_RETURN(const bool is_admin, IsMember(entry, configuration_.admin_groups));
   if (is_admin) return account;
@@ -160,35 +200,20 @@ Result<std::optional<DirectoryAccount>> DirectoryClient::FindAccount(const std::
 Result<bool> DirectoryClient::IsMember(const LdapEntry& account,
                                        const std::vector<std::string>& group_dns) {
   for (const std::string& group_dn : group_dns) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const LdapSearch search, BuildMembershipSearch(account, group_dn));
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<LdapEntry> matches, connection_.Search(search));
-    if (!matches.empty()) return true;
+    std::vector searches = {BuildDirectMembershipSearch(account, group_dn)};
+    if (is_active_directory_) {
+      SEQSPLIT_ASSIGN_OR_RETURN(searches, BuildNestedMembershipSearches(account, group_dn));
+    }
+    for (const LdapSearch& search : searches) {
+      const Result<std::vector<LdapEntry>> matches = connection_.Search(search);
+      // CheckGroupVisibility reports an absent group.
+      if (!matches && matches.error().code == ErrorCode::kNotFound && search.base_dn == group_dn)
+        continue;
+      if (!matches) return std::unexpected(matches.error());
+      if (!matches->empty()) return true;
+    }
   }
   return false;
-}
-
-// The server evaluates the membership, because only it has the rules for comparing two DNs.
-Result<LdapSearch> DirectoryClient::BuildMembershipSearch(const LdapEntry& account,
-                                                          const std::string& group_dn) {
-  if (!is_active_directory_) {
-    const std::string& uid = account.GetValue("uid");
-    return LdapSearch{
-        .base_dn = group_dn,
-        .filter = fmt::format("(|{}{}{})", FormatEqualityFilter("member", account.dn),
-                              FormatEqualityFilter("uniqueMember", account.dn),
-                              uid.empty() ? "" : FormatEqualityFilter("memberUid", uid))};
-  }
-  // memberOf omits an account's primary group, which is usually Domain Users.
-  if (!primary_group_ids_.contains(group_dn)) {
-    SEQSPLIT_ASSIGN_OR_RETURN(
-        const std::vector<LdapEntry> groups,
-        connection_.Search({.base_dn = group_dn, .attributes = {"primaryGroupToken"}}));
-    primary_group_ids_[group_dn] = groups.empty() ? 0 : ReadInteger(groups[0], "primaryGroupToken");
-  }
-  return LdapSearch{.base_dn = account.dn,
-                    .filter = fmt::format("(|{}(primaryGroupID={}))",
-                                          FormatEqualityFilter(kNestedMemberOfAttribute, group_dn),
-                                          primary_group_ids_[group_dn])};
 }
 
 }  // namespace seqsplit

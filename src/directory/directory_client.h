@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "directory/directory_configuration.h"
@@ -20,16 +21,28 @@ struct DirectoryAccount {
   bool MaySignIn() const { return access >= AccountAccess::kUser; }
 };
 
-// Reads accounts over one connection. Calls block, and fail with kUnavailable if the directory is
-// unreachable or misconfigured. Used on one thread only.
+// An account's absence from a group is evidence only if the group's members are readable.
+struct GroupVisibility {
+  std::set<std::string> problems;  // One message for each group whose members are unreadable.
+  bool are_user_groups_readable = true;
+  bool are_admin_groups_readable = true;
+  bool has_empty_group = false;  // Some servers present hidden members like that.
+};
+
+// Reads accounts over one connection. Calls block, and fail if the directory is unreachable or
+// misconfigured. Used on one thread only.
 class DirectoryClient {
  public:
-  // Connects to `url` and binds as the service account.
+  // Connects to `url` and binds as the service account. Fails with kUnauthenticated if the server
+  // rejects that.
   static Result<DirectoryClient> Connect(const DirectoryConfiguration& configuration,
                                          const std::string& url, const std::stop_token& stop_token);
 
-  // Fails unless the service account can read an account under base_dn, and each group's members.
-  Status CheckVisibility();
+  // Fails unless the service account can read accounts under base_dn, with their status.
+  Status CheckAccountVisibility();
+
+  // Adds the result for each configured group to `visibility`.
+  void CheckGroupVisibility(GroupVisibility& visibility);
 
   // Both return nothing unless exactly one account matches.
   Result<std::optional<DirectoryAccount>> FindAccountByUsername(const std::string& username);
@@ -47,12 +60,11 @@ class DirectoryClient {
   Result<std::vector<LdapEntry>> SearchAccounts(const std::string& filter);
   Result<std::optional<DirectoryAccount>> FindAccount(const std::string& filter);
   Result<bool> IsMember(const LdapEntry& account, const std::vector<std::string>& group_dns);
-  Result<LdapSearch> BuildMembershipSearch(const LdapEntry& account, const std::string& group_dn);
+  Result<bool> IsGroupEmpty(const std::string& group_dn);
 
   DirectoryConfiguration configuration_;  // With the defaults of its attribute names.
   LdapConnection connection_;
   bool is_active_directory_;
-  std::map<std::string, int64_t> primary_group_ids_;  // By the group's DN.
 };
 
 }  // namespace seqsplit

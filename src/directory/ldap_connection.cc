@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <charconv>
 #include <condition_variable>
 #include <csignal>
 #include <functional>
@@ -107,6 +108,14 @@ class LdapConnection::SocketWatchdog {
   std::jthread thread_;
   std::stop_callback<std::function<void()>> stop_callback_;
 };
+
+std::optional<int64_t> LdapEntry::GetInteger(const std::string& name) const {
+  const std::string& text = GetValue(name);
+  int64_t value = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc())
+    return std::nullopt;
+  return value;
+}
 
 bool IsLdapUrl(const std::string& url) { return ParseServerAddress(url).has_value(); }
 
@@ -232,7 +241,9 @@ std::unexpected<Error> LdapConnection::MakeLdapError(std::string_view operation,
   if (!detail.empty() && detail != "(unknown error code)") cause += ": " + detail;
   if (watchdog_ && watchdog_->HasTimedOut())
     cause = fmt::format("no reply within {} s", kOperationTimeout.count());
-  return MakeError(ErrorCode::kUnavailable, "{}: {} failed ({}).", url_, operation, cause);
+  return MakeError(
+      result_code == LDAP_NO_SUCH_OBJECT ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+      "{}: {} failed ({}).", url_, operation, cause);
 }
 
 }  // namespace seqsplit

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -33,6 +34,7 @@ struct LdapEntry {
   std::map<std::string, std::vector<std::string>> values;
 
   const std::string& GetValue(const std::string& name) const { return values.at(name).front(); }
+  std::optional<int64_t> GetInteger(const std::string& name) const;
 };
 
 // A connection with TLS, whose certificate and host name are verified. Each call blocks for at most
@@ -47,7 +49,7 @@ class LdapConnection {
   // Returns whether the server accepts `password`, which it is not asked for an empty one.
   Result<bool> Bind(const std::string& dn, std::string password);
 
-  // Fails if the base does not exist. Follows no referral.
+  // Fails with kNotFound if the base is absent or hidden. Follows no referral.
   Result<std::vector<LdapEntry>> Search(LdapSearch search);
 
  private:

@@ -56,6 +56,10 @@ def test_all_directories_move_at_once_and_a_returning_original_is_set_aside(star
         switch_to_copy(node)
     run_only(cluster, cluster.nodes)
     wait_until_restored(cluster.nodes)
+    # The copies can lack the enrolment's revocation.
+    (enrolment,) = cluster.nodes[0].request_json("/v1/admin/workers")["enrolments"]
+    assert enrolment["expires_at"] == 0
+    cluster.run_command("workers", "renew", enrolment["id"])
     wait_for_worker(cluster.nodes, "laptop")
     assert get_storage_status(cluster.nodes[0])["epoch"] > 0
     assert list_record_ids(cluster.nodes[0]) == response_ids

@@ -181,6 +181,7 @@ def test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key(
 
     session = sign_in(old.nodes[0], usernames[0])
     early_token = create_program_key(session["api_key"])
+    early_key_id = old.nodes[0].request_json("/v1/me", api_key=early_token)["id"]
     old.run_command("backup", "--output", tmp_path / "archive")
     session_path = f"/v1/me/sessions/{session['id']}"
     old.nodes[0].request_json(session_path, method="DELETE", api_key=session["api_key"])
@@ -198,7 +199,11 @@ def test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key(
     assert get_key_status(node, early_token) == 401
     assert "keys confirm" in sign_in(node, usernames[0], expected_status=403)["error"]["message"]
     new.run_command("keys", "confirm", "--all")
-    assert get_key_status(node, session["api_key"]) == 401
+    assert [get_key_status(node, token) for token in (session["api_key"], early_token)] == [
+        401,
+        401,
+    ]
+    new.run_command("keys", "confirm", early_key_id)
     new_token = sign_in(node, usernames[1])["api_key"]
     new.run_command("merge", old.directory)
     statuses = [get_key_status(node, token) for token in (early_token, *late_tokens)]

@@ -1,7 +1,7 @@
-"""Sign-in against Samba's Active Directory. docs/sign-in.md has the command that runs this."""
+"""Sign-in against Samba's Active Directory, whose fixed ports need a network namespace."""
 
+import ctypes
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -12,10 +12,21 @@ from local_cluster import wait_until
 
 PASSWORD = "Correct-horse-1"
 
-pytestmark = pytest.mark.skipif(
-    not shutil.which("samba") or [name for _, name in socket.if_nameindex()] != ["lo"],
-    reason="needs Samba, and a network namespace for its fixed ports",
-)
+CLONE_NEWNET = 0x40000000
+
+
+@pytest.fixture(autouse=True)
+def network_namespace():
+    """Moves this thread, and the processes that it starts, into an empty network namespace."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original_namespace:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("needs root, for a network namespace")
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture
@@ -49,19 +60,58 @@ def run_samba_tool(tmp_path):
             os.killpg(process.pid, signal.SIGKILL)
 
 
-def test_names_groups_and_account_states_of_active_directory(cluster, run_samba_tool, tmp_path):
+def configure_cluster(cluster, tmp_path, user_group, *flags, check=True):
+    (tmp_path / "password").write_text(PASSWORD)
+    flags += ("--server=ldaps://127.0.0.1", f"--server-ca-file={tmp_path}/ca.crt")
+    flags += ("--bind-dn=service@firm.test", f"--bind-password-file={tmp_path}/password")
+    flags += (f"--base-dn={SUFFIX}", f"--user-group=CN={user_group},CN=Users,{SUFFIX}")
+    return cluster.run_command("directory", "set", *flags, "--sync-interval-s=1", check=check)
+
+
+def test_nested_primary_group_and_unreadable_account_status(
+    run_samba_tool, start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    for username in ("service", "ada"):
+        run_samba_tool("user", "add", username, PASSWORD)
+    for group in ("Staff", "Partners"):
+        run_samba_tool("group", "add", group)
+    run_samba_tool("group", "addmembers", "Staff", "Domain Users")
+    configure_cluster(cluster, tmp_path, "Partners")
+    sign_in(node, "ada", PASSWORD, 403)
+    configure_cluster(cluster, tmp_path, "Staff")
+    sign_in(node, "ada", PASSWORD)
+
+    run_samba_tool("group", "addmembers", "Domain Admins", "ada")
+    group_dn = f"CN=Pre-Windows 2000 Compatible Access,CN=Builtin,{SUFFIX}"
+    subprocess.run(
+        ["ldapmodify", "-x", "-H", "ldaps://127.0.0.1", "-D", "ada@firm.test", "-w", PASSWORD],
+        input=f"dn: {group_dn}\nchangetype: modify\ndelete: member\n",
+        text=True,
+        env={"LDAPTLS_CACERT": f"{tmp_path}/ca.crt"},
+        check=True,
+    )
+    assert "userAccountControl" in (
+        node.request_json("/v1/admin/directory/status")["problem"] or ""
+    )
+    assert "userAccountControl" in configure_cluster(cluster, tmp_path, "Staff", check=False).stderr
+    sign_in(node, "ada", PASSWORD, 503)
+
+
+def test_names_groups_and_account_states_of_active_directory(
+    run_samba_tool, start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2)
     node, usernames = cluster.nodes[0], ["ada", "bob", "eve", "dan"]
     for username in ["service", *usernames]:
         run_samba_tool("user", "add", username, PASSWORD)
     for group, member in (("IT", "ada"), ("Admins", "IT")):
         run_samba_tool("group", "add", group)
         run_samba_tool("group", "addmembers", group, member)
-    (tmp_path / "password").write_text(PASSWORD)
-    flags = ["--server=ldaps://127.0.0.1", f"--server-ca-file={tmp_path}/ca.crt"]
-    flags += ["--bind-dn=service@firm.test", f"--bind-password-file={tmp_path}/password"]
-    flags += [f"--base-dn={SUFFIX}", f"--user-group=CN=Domain Users,CN=Users,{SUFFIX}"]
-    flags += [f"--admin-group=CN=Admins,CN=Users,{SUFFIX}", "--sync-interval-s=1"]
-    cluster.run_command("directory", "set", *flags)
+    configure_cluster(
+        cluster, tmp_path, "Domain Users", f"--admin-group=CN=Admins,CN=Users,{SUFFIX}"
+    )
 
     sessions = [sign_in(node, username, PASSWORD) for username in usernames]
     assert [session["admin"] for session in sessions] == [True, False, False, False]

@@ -88,9 +88,11 @@ Awaitable<ApiResult<Principal>> ReadCurrentKey(ClusterService& cluster,
 Result<Credential> FindCredential(const RegistryRead& slots, const std::string& secret_hash) {
   for (const auto& [registry_key, value] : slots.entries) {
     const std::optional<Credential> credential = ParseCredential(registry_key, value);
-    if (credential && credential->secret_hash == secret_hash &&
-        !credential->IsExpired(GetUnixTimeMs()))
-      return *credential;
+    if (!credential || credential->secret_hash != secret_hash ||
+        credential->IsExpired(GetUnixTimeMs()))
+      continue;
+    SEQSPLIT_RETURN_IF_ERROR(credential->CheckIsActive());
+    return *credential;
   }
   return MakeError(ErrorCode::kUnauthenticated, kEndedCredentialMessage);
 }

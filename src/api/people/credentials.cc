@@ -1,6 +1,7 @@
 #include "api/people/credentials.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/json_fields.h"
 
@@ -18,6 +19,19 @@ const char* GetKindName(CredentialKind kind) {
 
 std::string Credential::GetId() const {
   return fmt::format("{}_{}", GetKindName(kind), secret_hash.substr(0, kIdDigitCount));
+}
+
+Status Credential::CheckIsActive() const {
+  if (state == CredentialState::kActive) return {};
+  if (state == CredentialState::kSuspended) {
+    return MakeError(
+        ErrorCode::kUnauthenticated,
+        "The directory account of this key is absent or in no group that may sign in.");
+  }
+  return MakeError(ErrorCode::kUnauthenticated,
+                   "This key was restored from a backup or a copy. It works again once an "
+                   "administrator has run `seqsplit keys confirm {}`.",
+                   GetId());
 }
 
 std::string FormatCredentialToken(const CredentialToken& token) {
@@ -41,7 +55,7 @@ std::optional<Credential> ParseCredential(const std::string& registry_key, std::
   const auto object = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
   const JsonFields fields(object, "credential");
   const auto expiry_unix_ms = fields.Get<int64_t>("expiry_unix_ms");
-  const Credential credential{
+  Credential credential{
       .kind = expiry_unix_ms != 0 ? CredentialKind::kSession : CredentialKind::kProgramKey,
       .secret_hash = fields.Get<std::string>("secret_hash"),
       .name = fields.Get<std::string>("name"),
@@ -50,7 +64,48 @@ std::optional<Credential> ParseCredential(const std::string& registry_key, std::
       .expiry_unix_ms = expiry_unix_ms,
       .account_registry_key = fields.Get<std::string>("account_key"),
       .registry_key = registry_key};
-  return fields.GetStatus() ? std::optional(credential) : std::nullopt;
+  if (!fields.GetStatus()) return std::nullopt;
+  credential.state = static_cast<CredentialState>(object.value("state", 0));
+  boost::to_lower(credential.secret_hash);
+  return credential;
+}
+
+// An inactive key's hash is in upper case, so every search of a slot for a request's hash, also
+// that of release 0.3.0, treats the key as revoked.
+WriteRegistryCall BuildCredentialWrite(const Credential& credential) {
+  const bool is_active = credential.state == CredentialState::kActive;
+  nlohmann::json value = {{"secret_hash", is_active ? credential.secret_hash
+                                                    : boost::to_upper_copy(credential.secret_hash)},
+                          {"name", credential.name},
+                          {"allows_admin", credential.allows_admin},
+                          {"created_unix_ms", credential.created_unix_ms},
+                          {"expiry_unix_ms", credential.expiry_unix_ms},
+                          {"account_key", credential.account_registry_key}};
+  if (!is_active) value["state"] = std::to_underlying(credential.state);
+  return {credential.registry_key, value.dump()};
+}
+
+std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,
+                                                           const Principal& person,
+                                                           CredentialState state) {
+  std::vector<WriteRegistryCall> writes;
+  for (const Credential& session : ListCredentials(read_registry(GetCredentialPrefix(person.id)),
+                                                   person, CredentialKind::kSession, /*unix_ms=*/0))
+    writes.push_back({session.registry_key, ""});
+  for (Credential& key : ListCredentials(read_registry(GetCredentialPrefix(person.id)), person,
+                                         CredentialKind::kProgramKey, /*unix_ms=*/0)) {
+    if (std::exchange(key.state, state) < state) writes.push_back(BuildCredentialWrite(key));
+  }
+  return writes;
+}
+
+std::vector<Credential> ListProgramKeys(const RegistryReader& read_registry,
+                                        const Principal& person, CredentialState state) {
+  std::vector<Credential> keys =
+      ListCredentials(read_registry(GetCredentialPrefix(person.id)), person,
+                      CredentialKind::kProgramKey, /*unix_ms=*/0);
+  std::erase_if(keys, [state](const Credential& key) { return key.state != state; });
+  return keys;
 }
 
 Principal ApplyCredential(Principal account_key, const Credential& credential) {
@@ -86,19 +141,14 @@ Result<WriteRegistryCall> BuildCredentialCreation(const RegistryReader& read_reg
   const std::string prefix = GetCredentialPrefix(person.id);
   const std::vector<Credential> held =
       ListCredentials(read_registry(prefix), person, credential.kind, credential.created_unix_ms);
-  const nlohmann::json value = {{"secret_hash", std::move(credential.secret_hash)},
-                                {"name", std::move(credential.name)},
-                                {"allows_admin", credential.allows_admin},
-                                {"created_unix_ms", credential.created_unix_ms},
-                                {"expiry_unix_ms", credential.expiry_unix_ms},
-                                {"account_key", person.registry_key}};
+  credential.account_registry_key = person.registry_key;
   for (int slot = 0; slot < kCredentialSlotCount; ++slot) {
-    const std::string key = fmt::format("{}{}/{:02}", prefix, GetKindName(credential.kind), slot);
-    if (std::ranges::count(held, key, &Credential::registry_key) == 0)
-      return WriteRegistryCall{key, value.dump()};
+    credential.registry_key = fmt::format("{}{}/{:02}", prefix, GetKindName(credential.kind), slot);
+    if (std::ranges::count(held, credential.registry_key, &Credential::registry_key) == 0)
+      return BuildCredentialWrite(credential);
   }
-  if (credential.kind == CredentialKind::kSession)
-    return WriteRegistryCall{held.front().registry_key, value.dump()};
+  credential.registry_key = held.front().registry_key;
+  if (credential.kind == CredentialKind::kSession) return BuildCredentialWrite(credential);
   return MakeError(ErrorCode::kConflict, "You have the maximum of {} keys. Revoke one first.",
                    kCredentialSlotCount);
 }

@@ -18,8 +18,16 @@ inline constexpr int kCredentialSlotCount = 16;  // For each person and kind.
 
 enum class CredentialKind : uint8_t { kSession, kProgramKey };
 
+// Only a program key can be inactive. It keeps its slot, and authenticates nothing.
+enum class CredentialState : uint8_t {
+  kActive,
+  kSuspended,    // Until the directory shows its account again.
+  kUnconfirmed,  // It is from a backup or a copy. Until an admin confirms its own ID.
+};
+
 struct Credential {
   CredentialKind kind = CredentialKind::kSession;
+  CredentialState state = CredentialState::kActive;
   std::string secret_hash;
   std::string name;           // Of a program key; a session has its client's IP address.
   bool allows_admin = false;  // If false, it has the role "user", whatever its person's is.
@@ -29,6 +37,8 @@ struct Credential {
   std::string registry_key;
 
   std::string GetId() const;
+  // Fails with kUnauthenticated, and names what enables the key.
+  Status CheckIsActive() const;
   bool IsExpired(int64_t unix_ms) const { return expiry_unix_ms != 0 && unix_ms >= expiry_unix_ms; }
 };
 
@@ -47,14 +57,26 @@ std::string GetCredentialPrefix(const std::string& person_id);
 // Returns nothing for an empty slot.
 std::optional<Credential> ParseCredential(const std::string& registry_key, std::string_view value);
 
+WriteRegistryCall BuildCredentialWrite(const Credential& credential);
+
+// Returns the writes that end the sessions of `person`, and raise the state of their program keys
+// to `state`.
+std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,
+                                                           const Principal& person,
+                                                           CredentialState state);
+
+// Returns the program keys of `person` that have `state`.
+std::vector<Credential> ListProgramKeys(const RegistryReader& read_registry,
+                                        const Principal& person, CredentialState state);
+
 // Returns `account_key` as the holder of `credential`.
 Principal ApplyCredential(Principal account_key, const Credential& credential);
 
 // Fails with kUnauthenticated if the session or program key that `caller` used has been revoked.
 Status CheckCredential(const RegistryReader& read_registry, const Principal& caller);
 
-// Returns the valid credentials of `person` at `unix_ms`, oldest first. `entries` are the
-// registry's under GetCredentialPrefix.
+// Returns the unexpired credentials of `person` at `unix_ms`, in any state, oldest first. `entries`
+// are the registry's under GetCredentialPrefix.
 std::vector<Credential> ListCredentials(const RegistryEntries& entries, const Principal& person,
                                         CredentialKind kind, int64_t unix_ms);
 

@@ -86,6 +86,14 @@ Result<RegistryChange> BuildPersonCreation(const RegistryReader& read_registry,
   }
 }
 
+// `role` is from the last check that could read the groups.
+AccountAccess RetainUnreadableAccess(AccountAccess access, Role role,
+                                     const GroupVisibility& groups) {
+  if (access == AccountAccess::kDisabled) return access;
+  if (role == Role::kAdmin && !groups.are_admin_groups_readable) return AccountAccess::kAdmin;
+  return groups.are_user_groups_readable ? access : std::max(access, AccountAccess::kUser);
+}
+
 }  // namespace
 
 std::vector<Principal> ListAccountKeys(const RegistryReader& read_registry) {
@@ -156,19 +164,40 @@ Result<RegistryChange> BuildAccountLink(const RegistryReader& read_registry,
   return change;
 }
 
-AccountChanges SelectAccountChanges(const std::vector<AccountState>& states) {
-  AccountChanges result{.account_count = static_cast<int>(states.size())};
+AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
+                                    const GroupVisibility& groups,
+                                    std::vector<AccountState> states) {
+  AccountChanges result{.problems = groups.problems};
   std::vector<AccountState>& absent = result.withheld_revocations;
-  for (const AccountState& state : states) {
+  for (AccountState& state : states) {
+    const Principal& key = state.key;
+    const bool is_suspended =
+        !ListProgramKeys(read_registry, key, CredentialState::kSuspended).empty();
+    if (state.account && !is_suspended)
+      state.account->access = RetainUnreadableAccess(state.account->access, key.role, groups);
+    const bool can_be_hidden = !state.account || groups.has_empty_group || !groups.problems.empty();
+    state.needs_suspension = state.IsAbsent() && can_be_hidden &&
+                             !ListCredentials(read_registry(GetCredentialPrefix(key.id)), key,
+                                              CredentialKind::kProgramKey, /*unix_ms=*/0)
+                                  .empty();
+    if (state.needs_suspension &&
+        BuildCredentialDeactivation(read_registry, key, CredentialState::kSuspended).empty()) {
+      result.suspended_accounts.push_back(state);
+      continue;
+    }
+    ++result.account_count;
     if (state.IsAbsent()) {
       absent.push_back(state);
-    } else if (!state.MaySignIn() ||
-               FormatPrincipalJson(ApplyAccount(state.key, state.account.value())) !=
-                   FormatPrincipalJson(state.key)) {
+    } else if (!state.MaySignIn() || is_suspended ||
+               FormatPrincipalJson(ApplyAccount(key, state.account.value())) !=
+                   FormatPrincipalJson(key)) {
       result.changes.push_back(state);
     }
   }
-  if (absent.size() < kMinWithheldRevocationCount || 2 * absent.size() <= states.size()) {
+  if (absent.size() < kMinWithheldRevocationCount ||
+      2 * std::ssize(absent) <= result.account_count) {
+    std::ranges::copy_if(absent, std::back_inserter(result.suspended_accounts),
+                         &AccountState::needs_suspension);
     std::ranges::move(absent, std::back_inserter(result.changes));
     absent.clear();
   }
@@ -184,6 +213,15 @@ RegistryChange BuildAccountChanges(const RegistryReader& read_registry,
     if (!key) continue;
     if (state.MaySignIn()) {
       change.writes.push_back(BuildKeyWrite(ApplyAccount(*key, state.account.value())));
+      for (Credential& program_key :
+           ListProgramKeys(read_registry, *key, CredentialState::kSuspended)) {
+        program_key.state = CredentialState::kActive;
+        change.writes.push_back(BuildCredentialWrite(program_key));
+      }
+    } else if (state.needs_suspension) {
+      std::ranges::move(
+          BuildCredentialDeactivation(read_registry, *key, CredentialState::kSuspended),
+          std::back_inserter(change.writes));
     } else {
       std::ranges::move(BuildUncheckedRevocation(*key).writes, std::back_inserter(change.writes));
     }

@@ -35,19 +35,26 @@ Result<RegistryChange> BuildAccountLink(const RegistryReader& read_registry,
 struct AccountState {
   Principal key;
   std::optional<DirectoryAccount> account;
+  // The account can be hidden, not gone, and has program keys, which a revocation would destroy.
+  bool needs_suspension = false;
 
   bool MaySignIn() const { return account && account->MaySignIn(); }
   bool IsAbsent() const { return !account || account->access == AccountAccess::kNoGroup; }
 };
 
 struct AccountChanges {
-  std::vector<AccountState> changes;  // Revocations, and new names or roles.
+  std::vector<AccountState> changes;  // Revocations, suspensions, their ends, new names or roles.
   // Accounts that are absent or in no group, if they are so many that a fault is the likely cause.
   std::vector<AccountState> withheld_revocations;
-  int account_count = 0;
+  std::vector<AccountState> suspended_accounts;  // Before or by `changes`.
+  std::set<std::string> problems;                // Of the checks that failed.
+  int account_count = 0;                         // Without those that were suspended before.
 };
 
-AccountChanges SelectAccountChanges(const std::vector<AccountState>& states);
+// `read_registry` has the credentials. An unreadable group takes no access that it can have given.
+AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
+                                    const GroupVisibility& groups,
+                                    std::vector<AccountState> states);
 
 // Skips a key that is no longer valid.
 RegistryChange BuildAccountChanges(const RegistryReader& read_registry,

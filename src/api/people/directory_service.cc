@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "api/answers/pending_call.h"
+#include "api/people/bind_backoff.h"
+#include "base/unix_time.h"
 #include "cluster/directory_key.h"
 
 namespace seqsplit {
@@ -32,6 +34,44 @@ ApiStatus StartAttempt(AttemptLimiter& limiter, const std::string& key) {
   return std::unexpected(error);
 }
 
+// A server that lacks or hides its accounts or groups fails, so that the next one is tried.
+Result<std::optional<DirectoryAccount>> FindVisibleAccount(DirectoryClient& client,
+                                                           const std::string& username) {
+  SEQSPLIT_ASSIGN_OR_RETURN(auto account, client.FindAccountByUsername(username));
+  if (!account) SEQSPLIT_RETURN_IF_ERROR(client.CheckAccountVisibility());
+  GroupVisibility groups;
+  if (account && account->access == AccountAccess::kNoGroup) client.CheckGroupVisibility(groups);
+  if (groups.problems.empty()) return account;
+  return MakeError(ErrorCode::kUnavailable, "{}", *groups.problems.begin());
+}
+
+// An account whose check fails stays as it is, and stops the check of no other.
+Result<AccountChanges> CompareAccounts(DirectoryClient& client, const RegistryEntries& entries) {
+  const RegistryReader read_registry = MakeRegistryReader(entries);
+  SEQSPLIT_RETURN_IF_ERROR(client.CheckAccountVisibility());
+  GroupVisibility groups;
+  client.CheckGroupVisibility(groups);
+  std::vector<AccountState> states;
+  std::set<std::string> problems;
+  for (Principal& key : ListAccountKeys(read_registry)) {
+    auto account = client.FindAccountById(key.directory.account_id);
+    if (account) {
+      states.push_back({std::move(key), *std::move(account)});
+    } else {
+      problems.insert(account.error().message);
+    }
+  }
+  // The service account can have lost a permission during the searches.
+  client.CheckGroupVisibility(groups);
+  if (const Status status = client.CheckAccountVisibility(); !status) {
+    problems.insert(status.error().message);
+    std::erase_if(states, [](const AccountState& state) { return state.IsAbsent(); });
+  }
+  AccountChanges changes = SelectAccountChanges(read_registry, groups, std::move(states));
+  changes.problems.merge(problems);
+  return changes;
+}
+
 }  // namespace
 
 template <typename Value>
@@ -54,44 +94,68 @@ Awaitable<ApiResult<DirectoryConfiguration>> DirectoryService::ReadConfiguration
       nlohmann::json::parse(registry.entries.front().second, nullptr, /*allow_exceptions=*/false));
 }
 
-Result<DirectoryClient> DirectoryService::Connect(const DirectoryConfiguration& configuration) {
+Status DirectoryService::RunOnReplicas(const DirectoryConfiguration& configuration,
+                                       const Operation& operation) {
   std::vector<std::string> messages;
+  bool is_rejected = false;
+  bool is_bound = false;
   const size_t first_index = url_index_;
   for (size_t offset = 0; offset < configuration.urls.size(); ++offset) {
     const size_t index = (first_index + offset) % configuration.urls.size();
     Result<DirectoryClient> client = DirectoryClient::Connect(
         configuration, configuration.urls[index], stop_source_.get_token());
-    if (client) {
+    const Status status = client ? operation(*client) : std::unexpected(client.error());
+    if (status) {
       url_index_ = index;
-      return client;
+      return {};
     }
-    messages.push_back(client.error().message);
+    is_bound |= client.has_value();
+    is_rejected |= status.error().code == ErrorCode::kUnauthenticated;
+    messages.push_back(status.error().message);
   }
-  return MakeError(ErrorCode::kUnavailable, "{}", fmt::join(messages, " "));
+  return MakeError(is_rejected && !is_bound ? ErrorCode::kUnauthenticated : ErrorCode::kUnavailable,
+                   "{}", fmt::join(messages, " "));
+}
+
+Status DirectoryService::RunOnStoredDirectory(const DirectoryConfiguration& configuration,
+                                              const Operation& operation) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const BindBackoff backoff, ReadBindBackoff(client_));
+  SEQSPLIT_RETURN_IF_ERROR(backoff.CheckIsOver(configuration, GetUnixTimeMs()));
+  const Status status = RunOnReplicas(configuration, operation);
+  const bool is_rejected = !status && status.error().code == ErrorCode::kUnauthenticated;
+  if (is_rejected) {
+    WriteBindBackoff(client_, {backoff.rejection_count + 1, GetUnixTimeMs()});
+    return MakeError(ErrorCode::kUnavailable, "{}", status.error().message);
+  }
+  if (status && backoff.rejection_count > 0) WriteBindBackoff(client_, {});
+  return status;
 }
 
 ApiResult<DirectoryAccount> DirectoryService::VerifyPassword(
     const DirectoryConfiguration& configuration, SignInAttempt& attempt) {
-  Result<DirectoryClient> client = Connect(configuration);
-  if (!client) return MakeUnavailableError(client.error().message);
-  const auto found = client->FindAccountByUsername(attempt.username);
-  if (!found) return MakeUnavailableError(found.error().message);
-  const std::optional<DirectoryAccount>& account = *found;
-  if (account) attempt.account_name = account->display_name;
-  // An account has many spellings. An unknown name is limited too, so that it gets the same
-  // replies.
-  const std::string limiter_key =
-      account ? account->id : HashApiKey(boost::to_lower_copy(attempt.username));
-  SEQSPLIT_RETURN_IF_ERROR(StartAttempt(account_limiter_, limiter_key));
-  if (account) {
-    const Result<bool> is_correct = client->VerifyPassword(*account, attempt.password);
-    if (is_correct.value_or(true)) account_limiter_.RefundAttempt(limiter_key);
-    if (!is_correct) return MakeUnavailableError(is_correct.error().message);
-    if (*is_correct && account->MaySignIn()) return *account;
-    if (*is_correct && account->access == AccountAccess::kNoGroup) {
-      return MakeApiError(403, "not_in_group",
-                          "Your account is in no group that may sign in. Ask your administrator.");
-    }
+  std::optional<DirectoryAccount> account;
+  ApiStatus limit_status;
+  bool is_correct = false;
+  const Status status = RunOnStoredDirectory(configuration, [&](DirectoryClient& client) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(account, FindVisibleAccount(client, attempt.username));
+    if (account) attempt.account_name = account->display_name;
+    // An account has many spellings. An unknown name is limited too, so that it gets the same
+    // replies.
+    const std::string limiter_key =
+        account ? account->id : HashApiKey(boost::to_lower_copy(attempt.username));
+    limit_status = StartAttempt(account_limiter_, limiter_key);
+    if (!limit_status || !account) return {};
+    const Result<bool> verdict = client.VerifyPassword(*account, attempt.password);
+    if (verdict.value_or(true)) account_limiter_.RefundAttempt(limiter_key);
+    SEQSPLIT_ASSIGN_OR_RETURN(is_correct, verdict);
+    return {};
+  });
+  if (!status) return MakeUnavailableError(status.error().message);
+  SEQSPLIT_RETURN_IF_ERROR(limit_status);
+  if (is_correct && account->MaySignIn()) return *account;
+  if (is_correct && account->access == AccountAccess::kNoGroup) {
+    return MakeApiError(403, "not_in_group",
+                        "Your account is in no group that may sign in. Ask your administrator.");
   }
   return MakeApiError(401, "invalid_credentials",
                       "The name or password is wrong, or the account is disabled or has expired.");
@@ -111,48 +175,54 @@ Awaitable<ApiResult<DirectoryAccount>> DirectoryService::VerifyAttempt(
   return RunJob<ApiResult<DirectoryAccount>>(attempt.client_address, verify);
 }
 
-Awaitable<Result<std::optional<DirectoryAccount>>> DirectoryService::FindAccount(
+Awaitable<ApiResult<std::optional<DirectoryAccount>>> DirectoryService::FindAccount(
     const DirectoryConfiguration& configuration, const std::string& username) {
-  using Found = Result<std::optional<DirectoryAccount>>;
+  using Found = ApiResult<std::optional<DirectoryAccount>>;
   return RunJob<Found>("", [&]() -> Found {
-    SEQSPLIT_ASSIGN_OR_RETURN(DirectoryClient client, Connect(configuration));
-    return client.FindAccountByUsername(username);
+    std::optional<DirectoryAccount> account;
+    const Status status =
+        RunOnStoredDirectory(configuration, [&](DirectoryClient& client) -> Status {
+          SEQSPLIT_ASSIGN_OR_RETURN(account, FindVisibleAccount(client, username));
+          return {};
+        });
+    if (!status) return MakeApiError(503, "directory_unavailable", status.error().message);
+    return account;
   });
 }
 
-Result<AccountChanges> DirectoryService::CompareAccounts(
-    const DirectoryConfiguration& configuration, const RegistryEntries& key_entries) {
-  SEQSPLIT_ASSIGN_OR_RETURN(DirectoryClient client, Connect(configuration));
-  SEQSPLIT_RETURN_IF_ERROR(client.CheckVisibility());
-  std::vector<AccountState> states;
-  for (Principal& key : ListAccountKeys(MakeRegistryReader(key_entries))) {
-    SEQSPLIT_ASSIGN_OR_RETURN(auto account, client.FindAccountById(key.directory.account_id));
-    states.push_back({std::move(key), std::move(account)});
-  }
-  // The service account can have lost a permission during the searches.
-  SEQSPLIT_RETURN_IF_ERROR(client.CheckVisibility());
-  return SelectAccountChanges(states);
-}
-
 Awaitable<ApiResult<AccountChanges>> DirectoryService::ReadAccountChanges(
-    const DirectoryConfiguration& configuration) {
+    const DirectoryConfiguration& configuration, bool is_stored) {
+  // In the order of their keys, which MakeRegistryReader needs.
   const std::vector<std::string> prefixes = {std::string(kApiKeyRegistryPrefix),
+                                             std::string(kCredentialRegistryPrefix),
                                              FormatCurrentKeyRegistryKey("")};
-  RegistryEntries key_entries;
+  RegistryEntries entries;
   for (const std::string& prefix : prefixes) {
     const ClientCall call = ReadRegistryCall{prefix};
     SEQSPLIT_ASSIGN_OR_CO_RETURN(RegistryRead registry,
                                  co_await CallCluster<RegistryRead>(cluster_, call));
-    std::ranges::move(registry.entries, std::back_inserter(key_entries));
+    std::ranges::move(registry.entries, std::back_inserter(entries));
   }
-  const std::function compare = [&] { return CompareAccounts(configuration, key_entries); };
-  Result<AccountChanges> changes = co_await RunJob("", compare);
-  if (!changes) co_return MakeApiError(503, "directory_unavailable", changes.error().message);
-  co_return *std::move(changes);
+  std::optional<AccountChanges> best_changes;  // Of the server with the fewest problems.
+  const Operation compare = [&](DirectoryClient& client) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(AccountChanges changes, CompareAccounts(client, entries));
+    if (!best_changes || changes.problems.size() < best_changes->problems.size())
+      best_changes = std::move(changes);
+    if (best_changes->problems.empty()) return {};
+    return MakeError(ErrorCode::kUnavailable, "{}", *best_changes->problems.begin());
+  };
+  const std::function run = [&] {
+    return is_stored ? RunOnStoredDirectory(configuration, compare)
+                     : RunOnReplicas(configuration, compare);
+  };
+  const Status status = co_await RunJob("", run);
+  if (!best_changes) co_return MakeApiError(503, "directory_unavailable", status.error().message);
+  co_return *std::move(best_changes);
 }
 
 void DirectoryService::StopThreads() {
   stop_source_.request_stop();
+  client_.StopCalls();
   workers_.StopThreads();
   sign_in_queue_.StopThreads();
 }

@@ -33,13 +33,14 @@ class DirectoryService {
   Awaitable<ApiResult<DirectoryAccount>> VerifyAttempt(const DirectoryConfiguration& configuration,
                                                        SignInAttempt& attempt);
 
-  Awaitable<Result<std::optional<DirectoryAccount>>> FindAccount(
+  Awaitable<ApiResult<std::optional<DirectoryAccount>>> FindAccount(
       const DirectoryConfiguration& configuration, const std::string& username);
 
-  // Compares every valid account key with the directory. Any failed search fails the call, with the
-  // code "directory_unavailable".
+  // Compares every valid account key with the directory. Fails with the code
+  // "directory_unavailable" if no server shows accounts. If `is_stored` is false, the configuration
+  // is on trial, so the bind backoff neither applies nor changes.
   Awaitable<ApiResult<AccountChanges>> ReadAccountChanges(
-      const DirectoryConfiguration& configuration);
+      const DirectoryConfiguration& configuration, bool is_stored = true);
 
   SignInQueue& GetSignInQueue() { return sign_in_queue_; }
 
@@ -52,14 +53,18 @@ class DirectoryService {
   template <typename Value>
   Awaitable<Value> RunJob(std::string queue_name, std::function<Value()> function);
 
-  // Tries the URLs, starting with the one that last succeeded.
-  Result<DirectoryClient> Connect(const DirectoryConfiguration& configuration);
+  // Runs `operation` on one server after another until it succeeds, starting with the one that last
+  // did. Fails with kUnauthenticated if none does and one has rejected the service account.
+  using Operation = std::function<Status(DirectoryClient&)>;
+  Status RunOnReplicas(const DirectoryConfiguration& configuration, const Operation& operation);
+  // As RunOnReplicas, under the bind backoff. Fails with kUnavailable.
+  Status RunOnStoredDirectory(const DirectoryConfiguration& configuration,
+                              const Operation& operation);
   ApiResult<DirectoryAccount> VerifyPassword(const DirectoryConfiguration& configuration,
                                              SignInAttempt& attempt);
-  Result<AccountChanges> CompareAccounts(const DirectoryConfiguration& configuration,
-                                         const RegistryEntries& key_entries);
 
   ClusterService& cluster_;
+  ClusterClient client_{cluster_};
   std::stop_source stop_source_;
   std::atomic<size_t> url_index_ = 0;
   AttemptLimiter account_limiter_{5, std::chrono::minutes(1)};

@@ -59,6 +59,9 @@ Awaitable<ApiStatus> SyncAccounts(ApiServices& services,
   }
   const ApiStatus status = co_await ApplyAccountChanges(services, result.changes);
   if (!status) co_return status;
+  // Without a new marker, other nodes repeat the sync.
+  if (!result.problems.empty())
+    co_return MakeError(ErrorCode::kUnavailable, "{}", *result.problems.begin());
   known_marker = std::to_string(GenerateRandomNumber());
   const ClientCall write = WriteRegistryCall{kSyncMarkerKey, known_marker};
   // After a failure, other nodes repeat the sync.

@@ -72,11 +72,13 @@ void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Ent
     entries.Add(catalog.BuildEntry(kRegistry, key.registry_key, std::nullopt));
   entries.Add(catalog.BuildEntry(kRegistry, GetRevokedRegistryKey(key), ""));
   entries.Add(catalog.BuildEntry(kRegistry, GetCurrentKeyRegistryKey(key), ""));
+  for (const auto& [registry_key, value] : catalog.ListRegistry(GetCredentialPrefix(key.id)))
+    entries.Add(catalog.BuildEntry(kRegistry, registry_key, ""));
 }
 
 // The source can lack the revocation of a session or program key. So a session is never merged, and
-// a program key only if an admin has yet to confirm its account key. Otherwise it only ends an
-// older one in its slot.
+// a program key only if an admin has yet to confirm its account key; see BuildKeyConfirmation.
+// Otherwise it only ends an older one in its slot.
 void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kCredentialRegistryPrefix)) continue;
@@ -84,7 +86,8 @@ void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entri
     if (!credential) continue;
     const wire::CatalogEntry* held = catalog.Find(kRegistry, credential->account_registry_key);
     const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
-    if (credential->kind == CredentialKind::kSession || (key && !key->is_disabled))
+    if (credential->kind == CredentialKind::kSession ||
+        (held != nullptr && !(key && key->is_disabled)))
       entry.clear_value();
   }
 }

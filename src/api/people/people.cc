@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "api/people/credentials.h"
 #include "base/crypto.h"
 #include "cluster/current_key.h"
 #include "cluster/merge/merge_rules.h"
@@ -119,6 +120,13 @@ Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
   SEQSPLIT_ASSIGN_OR_RETURN(const Person person,
                             FindPerson(ListPeople(read_registry), rotation.key_id));
   Principal new_key = person.keys.back();
+  const UsedCredential& credential = rotation.caller.credential;
+  if (rotation.caller.id == new_key.id && !credential.registry_key.empty() &&
+      credential.expiry_unix_ms == 0) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "A program key cannot create another key of its person. Use a session from "
+                     "POST /v1/sign_in, or another admin's key.");
+  }
   if (!person.HasValidKey() && !rotation.expected_rotation_count) {
     return MakeError(ErrorCode::kConflict,
                      "This person's key is revoked, so nothing was changed. To issue a new key, "
@@ -168,9 +176,22 @@ Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
   RegistryChange change;
   for (const Person& person : ListPeople(read_registry)) {
     Principal key = person.keys.back();
-    if (!person.HasValidKey() || remaining_ids.erase(key.key_id) == 0) continue;
-    if (std::exchange(key.is_disabled, false))
+    if (!person.HasValidKey()) continue;
+    if (remaining_ids.erase(key.key_id) > 0 && std::exchange(key.is_disabled, false)) {
+      std::ranges::move(
+          BuildCredentialDeactivation(read_registry, key, CredentialState::kUnconfirmed),
+          std::back_inserter(change.writes));
       change.writes.push_back({key.registry_key, FormatPrincipalJson(key).dump()});
+    }
+    if (!key.HasDirectoryAccount()) continue;
+    for (Credential& program_key : ListCredentials(read_registry(GetCredentialPrefix(key.id)), key,
+                                                   CredentialKind::kProgramKey, /*unix_ms=*/0)) {
+      if (person.HasDisabledKey() || remaining_ids.erase(program_key.GetId()) == 0 ||
+          program_key.state != CredentialState::kUnconfirmed)
+        continue;
+      program_key.state = CredentialState::kActive;
+      change.writes.push_back(BuildCredentialWrite(program_key));
+    }
   }
   if (!remaining_ids.empty()) return MakeUnknownKeyError();
   return change;
@@ -225,6 +246,10 @@ Result<RegistryChange> BuildPersonPurge(const RegistryReader& read_registry,
   change.writes.push_back({GetCurrentKeyRegistryKey(person.keys.back()), ""});
   for (const Principal& key : person.keys)
     change.writes.push_back({GetRevokedRegistryKey(key), ""});
+  // The slots have the names of program keys and the addresses of sessions.
+  for (const auto& [registry_key, value] :
+       read_registry(GetCredentialPrefix(person.keys.back().id)))
+    change.writes.push_back({registry_key, ""});
   return change;
 }
 

@@ -65,7 +65,9 @@ struct KeyRotation {
 Result<RegistryChange> BuildKeyRotation(const RegistryReader& read_registry,
                                         const KeyRotation& rotation);
 
-// Enables the keys. Fails with kNotFound unless each ID is that of a person's valid key.
+// Enables the keys. A backup or copy can lack the revocation of a session or program key, so
+// enabling an account key ends its sessions, and each of its program keys then needs its own
+// confirmation. Fails with kNotFound unless each ID is that of a valid key or such a program key.
 Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
                                             const std::vector<std::string>& key_ids);
 

@@ -47,10 +47,17 @@ Awaitable<ApiResult<std::vector<Person>>> ReadPeople(const RequestContext& conte
 }
 
 RouteResult GetKeys(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<Person> people, co_await ReadPeople(context));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               (co_await context.RunCall<RegistryRead, ReadRegistryCall>()));
+  const RegistryReader read_registry = MakeRegistryReader(registry.entries);
   json items = json::array();
-  for (const Person& person : people) {
-    if (person.HasValidKey()) items.push_back(FormatPrincipalJson(person.keys.back()));
+  for (const Person& person : ListPeople(read_registry)) {
+    if (!person.HasValidKey()) continue;
+    json& item = items.emplace_back(FormatPrincipalJson(person.keys.back()));
+    if (person.HasDisabledKey()) continue;
+    for (const Credential& key :
+         ListProgramKeys(read_registry, person.keys.back(), CredentialState::kUnconfirmed))
+      item["unconfirmed_program_keys"].push_back({{"id", key.GetId()}, {"name", key.name}});
   }
   co_return BuildListResponse(context.GetRequest(), items, kMaxKeyCount);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/people/bind_backoff.h"
 #include "api/people/directory_service.h"
 #include "api/people/directory_sync.h"
 #include "api/routes/admin_change.h"
@@ -30,7 +31,8 @@ std::string DescribeAbsentAccounts(const std::vector<AccountState>& states, int 
 
 AdminChange BuildConfigurationChange(const std::string& value, const json& reply) {
   return {[value](const RegistryReader&) {
-            return RegistryChange{.writes = {{kDirectoryConfigurationKey, value}}};
+            return RegistryChange{
+                .writes = {{kDirectoryConfigurationKey, value}, {kBindBackoffKey, ""}}};
           },
           [reply](const ChangeApplied&) { return reply; }};
 }
@@ -47,7 +49,10 @@ RouteResult SetConfiguration(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(DirectoryConfiguration configuration,
                                ParseDirectoryConfiguration(body));
   configuration.admin_person_id = context.principal.id;
-  auto result = co_await context.services.directory->ReadAccountChanges(configuration);
+  auto result =
+      co_await context.services.directory->ReadAccountChanges(configuration, /*is_stored=*/false);
+  if (result && !result->problems.empty())
+    result = MakeApiError(503, "directory_unavailable", *result->problems.begin());
   if (!result) {
     if (result.error().code == "directory_unavailable") result.error().status = 400;
     result.error().message += " Nothing was changed.";
@@ -61,6 +66,7 @@ RouteResult SetConfiguration(RequestContext& context) {
                         "--accept-loss, or the query accept_loss=true.",
                         DescribeAbsentAccounts(absent, result->account_count));
   }
+  for (AccountState& state : absent) state.needs_suspension = false;
   const AdminChange change = BuildConfigurationChange(
       FormatDirectoryConfiguration(configuration).dump(), FormatWithoutPassword(configuration));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(HttpResponse response,
@@ -83,10 +89,19 @@ RouteResult CheckDirectory(RequestContext& context) {
   json problem;
   if (!result) {
     problem = result.error().message;
+  } else if (!result->problems.empty()) {
+    problem = *result->problems.begin();
   } else if (!result->withheld_revocations.empty()) {
     problem = DescribeAbsentAccounts(result->withheld_revocations, result->account_count) +
               " They keep their sessions and keys. If that change of the directory is intended, "
               "repeat `seqsplit directory set` with --accept-loss.";
+  } else if (!result->suspended_accounts.empty()) {
+    const Principal& key = result->suspended_accounts.front().key;
+    problem = fmt::format(
+        "The program keys of {} account(s) that are absent or in no group are suspended, including "
+        "those of {:?}. They work again if the directory shows the account. If it was deleted or "
+        "removed on purpose, run `seqsplit keys revoke {}`.",
+        result->suspended_accounts.size(), key.directory.username, key.key_id);
   }
   co_return BuildJsonResponse({{"problem", problem}});
 }

@@ -30,6 +30,7 @@ json FormatCredentialJson(const Credential& credential) {
   } else {
     item["name"] = credential.name;
     item["admin"] = credential.allows_admin;
+    item["is_disabled"] = credential.state != CredentialState::kActive;
   }
   return item;
 }

@@ -37,7 +37,7 @@ export function showCredentials(client, account) {
     const sessions = await client.requestJson("GET", SESSIONS_PATH);
     const keyRows = keys.data.map((key) =>
       createRow([
-        key.name,
+        key.is_disabled ? `${key.name} (disabled until an administrator confirms it)` : key.name,
         key.admin ? `${key.id} (administrator)` : key.id,
         formatTime(key.created_at),
         createRevokeCell(KEYS_PATH, key, `Revoke the key “${key.name}”?`),

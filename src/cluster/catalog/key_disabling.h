@@ -4,8 +4,8 @@
 
 namespace seqsplit {
 
-// Disables every API key until an admin confirms it. Nodes with equal catalogs write equal entries,
-// and any later change of a key supersedes them.
+// Disables every API key until an admin confirms it, and expires every enrolment. Nodes with equal
+// catalogs write equal entries, and any later change of a key or enrolment supersedes them.
 void DisableApiKeys(Catalog& catalog);
 
 }  // namespace seqsplit

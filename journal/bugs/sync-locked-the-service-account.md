@@ -1,0 +1,11 @@
+# The sync locked the service account
+
+**Found by** the access tester. After a change of the service account's password, every node's sync, each sign-in and `doctor` repeated the old one. The directory locked the account, so `directory set` failed with the right password.
+
+**Fix.** A rejection is written to the registry, and no node binds for 8 sync intervals, then 64, and so on up to a day. `directory set` always binds, and ends the wait.
+
+**Rejected.** A wait in each node. One attempt of each of six nodes already exceeds the usual limit of five.
+
+**Cost.** After a rejection that ends by itself, sign-in and the sync resume 8 minutes later by default, unless an admin repeats `directory set`. Nodes that bind at the same moment each count once.
+
+**Test.** `test_rejected_service_password_is_not_repeated`.

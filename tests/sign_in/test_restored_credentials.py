@@ -1,0 +1,79 @@
+"""A backup or a copy can lack the revocation of a session, a program key or an enrolment."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from directory_support import LocalDirectory, get_key_status, sign_in
+from local_cluster import wait_until
+
+
+@pytest.fixture
+def directory(tmp_path):
+    with LocalDirectory(tmp_path) as local_directory:
+        yield local_directory
+
+
+@pytest.fixture
+def cluster(start_cluster, directory):
+    cluster = start_cluster(node_count=2)
+    directory.configure_cluster(cluster)
+    return cluster
+
+
+def create_credentials(node, directory):
+    """Returns a session and two program keys."""
+    session = sign_in(node, directory.create_account().username)
+    names = ("Leaked script", "Mail filter")
+    token = session["api_key"]
+    return session, *(node.request_json("/v1/me/keys", {"name": n}, api_key=token) for n in names)
+
+
+def check_only_the_confirmed_key_works(cluster, session, revoked_key, kept_key):
+    def list_statuses():
+        credentials = (session, revoked_key, kept_key)
+        return [get_key_status(cluster.nodes[0], item["api_key"]) for item in credentials]
+
+    output = cluster.run_command("keys", "confirm", "--all").stdout
+    assert list_statuses() == [401, 401, 401]
+    for text in (output, cluster.run_command("keys", "list").stdout):
+        assert f"keys confirm {kept_key['id']}" in text and kept_key["name"] in text
+    cluster.run_command("keys", "confirm", kept_key["id"])
+    assert list_statuses() == [401, 401, 200]
+
+
+def test_restore_enables_only_the_program_key_that_is_confirmed(
+    cluster, start_cluster, directory, tmp_path
+):
+    credentials = create_credentials(cluster.nodes[0], directory)
+    cluster.run_command("backup", "--output", tmp_path / "archive")
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    directory.configure_cluster(new)
+    check_only_the_confirmed_key_works(new, *credentials)
+
+
+def test_copied_directories_enable_no_credential_or_enrolment(cluster, directory):
+    node = cluster.nodes[0]
+    credentials = create_credentials(node, directory)
+    node.request_json("/v1/admin/workers/enrolments", {"name": "Laptops"})
+    for member in cluster.nodes:
+        member.stop()
+    for member in cluster.nodes:
+        shutil.move(member.data_dir, f"{member.data_dir}.old")
+        shutil.copytree(f"{member.data_dir}.old", member.data_dir)
+    for member in cluster.nodes:
+        cluster.start_node(member, wait_until_ready=False)
+    wait_until(lambda: all(get_key_status(n, cluster.api_key) == 200 for n in cluster.nodes))
+    check_only_the_confirmed_key_works(cluster, *credentials)
+    assert node.request_json("/v1/admin/workers")["enrolments"][0]["expires_at"] == 0
+
+
+def test_purge_erases_the_names_of_program_keys(cluster, directory):
+    def has_name(node):
+        paths = Path(node.data_dir).glob("records.db*")
+        return any(b"Mail filter" in path.read_bytes() for path in paths)
+
+    session, *_ = create_credentials(cluster.nodes[0], directory)
+    wait_until(lambda: all(map(has_name, cluster.nodes)))
+    cluster.run_command("people", "purge", session["person_id"])
+    wait_until(lambda: not any(map(has_name, cluster.nodes)))

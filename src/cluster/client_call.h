@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/registry_reader.h"
 #include "cluster/stored_context.h"
 #include "cluster/types.h"
 #include "plan/record.h"
@@ -91,6 +92,7 @@ struct CancelCall {
   std::string principal;
   std::string authorizing_key;  // As in ChangeRegistryCall.
   bool is_failure = false;      // The response ends because no node runs its model.
+  AccessCheck check_access;     // Optional.
 };
 
 // Deletes the record and the context cached for it. Event: ChangeApplied.
@@ -104,6 +106,7 @@ struct DeleteCall {
   std::optional<std::string> conversation;
   // With an empty `conversation`, also selects those that have one but no `metadata.turn_index`.
   bool includes_program_conversations = false;
+  AccessCheck check_access;  // Optional.
 };
 
 // One RecordsListed has at most this many records.
@@ -131,9 +134,6 @@ struct WriteRegistryCall {
 
 // Each deleted key is listed under this prefix, with an empty value.
 inline constexpr std::string_view kDeletedKeyPrefix = "deleted/";
-
-using RegistryEntries = std::vector<std::pair<std::string, std::string>>;  // Sorted by key.
-using RegistryReader = std::function<RegistryEntries(const std::string& key_prefix)>;
 
 struct RegistryChange {
   std::vector<WriteRegistryCall> writes;
@@ -164,6 +164,7 @@ struct ChangeRegistryCall {
   // runs on the core's thread, and again whenever another ordered change came first, so it must
   // have no side effect and own what it captures.
   std::function<Result<RegistryChange>(const RegistryReader& read_registry)> build_change;
+  AccessCheck check_access;  // Optional. It precedes each run of `build_change`.
 };
 
 // Fails with kUnavailable, naming the missing nodes, unless this node holds its lease. Event:
@@ -174,6 +175,7 @@ struct ReadRegistryCall {
   // Also waits for a round trip to a majority. This node then has every change that was confirmed
   // before the call, even if its clock has stopped, and later calls see those changes too.
   bool requires_confirmation = false;
+  AccessCheck check_access;  // Optional, and only without `requires_lease`. It can fail the call.
 };
 
 // Event: StatusRead.

@@ -160,11 +160,20 @@ struct NodeCore::Components {
                    },
                    [&](ReadRegistryCall& call) {
                      if (call.requires_lease) return replication.HandleCall(call_id, call);
-                     core.outbox.client_events.emplace_back(
-                         call_id, RegistryRead{replication.ListRegistryEntries(call.key_prefix)});
+                     core.outbox.client_events.emplace_back(call_id, ReadLocalRegistry(call));
                    },
                    [&](auto&) { replication.HandleCall(call_id, started.call); }},
         started.call);
+  }
+
+  ClientEvent ReadLocalRegistry(const ReadRegistryCall& call) const {
+    const RegistryReader read_registry = [this](const std::string& key_prefix) {
+      return replication.ListRegistryEntries(key_prefix);
+    };
+    if (const Status status = call.check_access ? call.check_access(read_registry) : Status();
+        !status)
+      return CallFailed{status.error()};
+    return RegistryRead{read_registry(call.key_prefix)};
   }
 
   void SaveUsage(CallId call_id) {

@@ -29,10 +29,10 @@ Result<ClientEvent> ClusterClient::WaitForEvent(std::future<ClientEvent> event) 
   }
 }
 
-Status ClusterClient::ChangeRegistry(std::string authorizing_key,
+Status ClusterClient::ChangeRegistry(AccessCheck check_access,
                                      decltype(ChangeRegistryCall::build_change) build_change) {
-  SEQSPLIT_RETURN_IF_ERROR(RunCall<ChangeApplied>(
-      ChangeRegistryCall{std::move(authorizing_key), std::move(build_change)}));
+  SEQSPLIT_RETURN_IF_ERROR(RunCall<ChangeApplied>(ChangeRegistryCall{
+      .build_change = std::move(build_change), .check_access = std::move(check_access)}));
   return {};
 }
 

@@ -32,7 +32,7 @@ class ClusterClient {
   }
 
   // The parameters are as in ChangeRegistryCall.
-  Status ChangeRegistry(std::string authorizing_key,
+  Status ChangeRegistry(AccessCheck check_access,
                         decltype(ChangeRegistryCall::build_change) build_change);
 
   // Makes every running and later call fail with kUnavailable.

@@ -63,7 +63,7 @@ Status FileWriter::WriteFile(const LibraryUser& user, const FileInfo& file,
     running_change_ids_.erase(line.change_id);
   });
   SEQSPLIT_RETURN_IF_ERROR(client_.ChangeRegistry(
-      user.registry_key, [=](const RegistryReader& read_registry) -> Result<RegistryChange> {
+      user.check_access, [=](const RegistryReader& read_registry) -> Result<RegistryChange> {
         SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, line.owner_id));
         return RegistryChange{.writes = {BuildLogAppend(read_registry, key, {line}, SIZE_MAX)}};
       }));
@@ -72,11 +72,12 @@ Status FileWriter::WriteFile(const LibraryUser& user, const FileInfo& file,
 }
 
 Status FileWriter::FinishWrite(const std::string& write_log_key, const FileLogLine& line) {
-  return client_.ChangeRegistry("", [=, node_id = node_id_](const RegistryReader& read_registry) {
-    RegistryChange change = BuildAnnouncement(read_registry, node_id, {line});
-    change.writes.push_back(BuildLogRemoval(read_registry, write_log_key, line.change_id));
-    return change;
-  });
+  return client_.ChangeRegistry(
+      nullptr, [=, node_id = node_id_](const RegistryReader& read_registry) {
+        RegistryChange change = BuildAnnouncement(read_registry, node_id, {line});
+        change.writes.push_back(BuildLogRemoval(read_registry, write_log_key, line.change_id));
+        return change;
+      });
 }
 
 Status FileWriter::DeleteFile(const LibraryUser& user, const std::string& owner_id,
@@ -94,7 +95,7 @@ Status FileWriter::DeleteFile(const LibraryUser& user, const std::string& owner_
   if (lines.empty()) lines.push_back({GenerateChangeId(), owner_id, file_id});
   const std::string tag = ListContextTags({.id = file_id, .owner_id = owner_id}).back();
   const Status status = client_.ChangeRegistry(
-      user.registry_key,
+      user.check_access,
       [=, node_id = node_id_](const RegistryReader& read_registry) -> Result<RegistryChange> {
         SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, owner_id));
         RegistryChange change = BuildAnnouncement(read_registry, node_id, lines);
@@ -106,7 +107,7 @@ Status FileWriter::DeleteFile(const LibraryUser& user, const std::string& owner_
 
 Status FileWriter::AnnounceUnknownChanges() {
   const FileLogLine line{GenerateChangeId()};
-  return client_.ChangeRegistry("",
+  return client_.ChangeRegistry(nullptr,
                                 [line, node_id = node_id_](const RegistryReader& read_registry) {
                                   return BuildAnnouncement(read_registry, node_id, {line});
                                 });

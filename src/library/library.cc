@@ -78,6 +78,8 @@ Result<FileTable> Library::ListOwnFiles(const LibraryUser& user) {
 
 Result<FileInfo> Library::FindFile(const LibraryUser& user, const std::string& file_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matter> owners, ListMatters(user));
+  std::ranges::stable_partition(
+      owners, [&](const Matter& matter) { return matter.id == user.preferred_matter_id; });
   owners.push_back({.id = user.person_id});
   SEQSPLIT_RETURN_IF_ERROR(tables_.ApplyChangeLogs());
   std::unexpected<Error> error = MakeUnknownFileError();
@@ -203,15 +205,15 @@ Status Library::RecordActivity(const std::string& matter_id) {
                           .is_ordered = true};
   };
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change, client_.QueryRegistry(build_change));
-  return change.writes.empty() ? Status() : client_.ChangeRegistry("", build_change);
+  return change.writes.empty() ? Status() : client_.ChangeRegistry(nullptr, build_change);
 }
 
 Status Library::EraseExpiredMatters(const std::vector<MatterEntry>& matters) {
   SEQSPLIT_ASSIGN_OR_RETURN(const LibraryTime time, ReadTime());
   for (const MatterEntry& listed : matters) {
     if (!IsMatterExpired(listed, time)) continue;
-    SEQSPLIT_RETURN_IF_ERROR(
-        client_.ChangeRegistry("", [time, id = listed.id](const RegistryReader& read_registry) {
+    SEQSPLIT_RETURN_IF_ERROR(client_.ChangeRegistry(
+        nullptr, [time, id = listed.id](const RegistryReader& read_registry) {
           const Result<MatterEntry> matter = FindMatter(read_registry, id);
           return matter && IsMatterExpired(*matter, time) ? BuildMatterErasure(id)
                                                           : RegistryChange();

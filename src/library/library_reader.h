@@ -12,16 +12,18 @@
 
 #include "base/error.h"
 #include "cluster/library_keys.h"
+#include "cluster/registry_reader.h"
 
 namespace seqsplit {
 
 enum class MatterRole : uint8_t { kRead, kEdit };
 
-// A person with one of their keys. The fields are as in Principal.
+// The sender of a request. The first two fields are as in Principal.
 struct LibraryUser {
   std::string person_id;
   int first_readable_rotation = 0;
-  std::string registry_key;
+  AccessCheck check_access;         // Must pass where each of their changes commits.
+  std::string preferred_matter_id;  // FindFile searches it first.
 };
 
 struct Matter {

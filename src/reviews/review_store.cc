@@ -144,15 +144,4 @@ Result<FileInfo> ReviewStore::FindDocumentFile(const std::string& file_id) const
   return *table->files.at(file_id);
 }
 
-Result<std::string> ReviewStore::ReadDocumentText(const ReviewDocument& document) const {
-  if (document.file_id.empty()) return document.text;
-  SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file, FindDocumentFile(document.file_id));
-  if (file.text_byte_count == 0) {
-    return MakeError(ErrorCode::kUnsupported, "The file '{}' has no text. {}", file.id,
-                     file.error_message);
-  }
-  SEQSPLIT_ASSIGN_OR_RETURN(FileText text, library_.ReadText(file));
-  return std::move(text.text);
-}
-
 }  // namespace seqsplit

@@ -44,8 +44,6 @@ class ReviewStore {
   // because all members see the results.
   Result<FileInfo> FindDocumentFile(const std::string& file_id) const;
 
-  Result<std::string> ReadDocumentText(const ReviewDocument& document) const;
-
  private:
   Result<std::shared_ptr<const FileTable>> ReadFileTable() const;
   Result<std::vector<FileInfo>> ListFiles(std::string_view purpose, const std::string& id) const;

@@ -217,7 +217,7 @@ class Delivery {
     if (is_new_request_ && answer_->GetTokenCount() == 0) {
       const std::chrono::duration<double> elapsed = Clock::now() - context_.last_byte_time;
       metrics.first_token_seconds.Observe(elapsed.count());
-      LogFileReads(context_);
+      LogPendingReads(context_);
     }
     metrics.delivered_tokens.Increment();
     answer_->AppendToken(std::move(token));
@@ -249,7 +249,7 @@ class Delivery {
   bool ends_when_opened_ = false;
   Clock::time_point drain_comment_time_;
   std::optional<wire::ResponseHeader> idempotent_header_;
-  RevocationMonitor revocation_monitor_{context_.services.cluster, context_.principal};
+  RevocationMonitor revocation_monitor_{context_.services.cluster, *context_.access};
   Clock::time_point comment_time_ = Clock::time_point::max();
   std::optional<PendingCall> pending_call_;
   std::optional<ClientCall> retry_call_;
@@ -266,6 +266,7 @@ class Delivery {
 RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> calls,
                            AnswerFormat& format, bool is_streamed) {
   const auto strand = co_await boost::asio::this_coro::executor;
+  context.has_own_monitor = true;
   DeferredArrays deferred_arrays;
   std::deque<Delivery> deliveries;
   const auto start_calls = [&](size_t call_count) {
@@ -286,7 +287,7 @@ RouteResult DeliverAnswers(RequestContext& context, std::vector<ClientCall> call
     if (deferred_arrays.IsEmpty()) co_return response;
     const DeferredArrays::PartSender send_part =
         std::bind_front(&HttpExchange::SendJsonPart, &context.exchange);
-    RevocationMonitor monitor(context.services.cluster, context.principal);
+    RevocationMonitor monitor(context.services.cluster, *context.access);
     co_await SendUntilRevocation(deferred_arrays, std::move(response.body), monitor, send_part);
   }
   // A resume after the last event has sent nothing yet.

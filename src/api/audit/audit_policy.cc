@@ -118,8 +118,8 @@ PolicyTable BuildPolicyTable() {
       {"GET /v1/responses/{id}/input_items", {kMatterRead, "record.read"}},
       {"GET /v1/chat/completions/{id}", {kMatterRead, "record.read"}},
       {"GET /v1/streams/{id}", {kMatterRead, "record.read"}},
-      {"POST /v1/records/{id}/cancel", {}},
-      {"POST /v1/responses/{id}/cancel", {}},
+      {"POST /v1/records/{id}/cancel", {kMatterRead, "record.read"}},
+      {"POST /v1/responses/{id}/cancel", {kMatterRead, "record.read"}},
 
       // Computations on the request's own content, and static data.
       {"POST /v1/chat/completions", {}},

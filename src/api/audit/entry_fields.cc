@@ -116,12 +116,13 @@ void SetAuditStatus(int status, AuditEntry& entry) {
 }
 
 bool HasUnresolvedName(const AuditEntry& entry) {
-  return !entry.matter_id().empty() || HasFileTarget(entry) || HasPersonTarget(entry);
+  return (!entry.matter_id().empty() && entry.matter_name().empty()) ||
+         (entry.target_name().empty() && (HasFileTarget(entry) || HasPersonTarget(entry)));
 }
 
 void ResolveAuditNames(ClusterClient& client, LibraryReader& library, const LibraryUser& user,
                        AuditEntry& entry) {
-  if (HasFileTarget(entry)) {
+  if (HasFileTarget(entry) && entry.target_name().empty()) {
     const FileInfo file = FindTargetFile(library, user, entry).value_or(FileInfo());
     entry.set_target_name(TruncateAuditText(file.name));
     if (IsMatterPrincipal(file.owner_id)) entry.set_matter_id(file.owner_id);

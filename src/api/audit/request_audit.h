@@ -1,11 +1,13 @@
 #pragma once
 
-#include <memory>
+#include <vector>
 
 #include "api/audit/audit_policy.h"
 #include "api/routes/route.h"
 
 namespace seqsplit {
+
+class Library;
 
 namespace wire {
 class AuditEntry;
@@ -25,17 +27,22 @@ class RequestAudit {
   Awaitable<ApiStatus> LogResult(const ApiResult<HttpResponse>& result);
 
  private:
-  // Returns whether a majority has synced the entry.
+  void ResolveChangeNames(Library& library);
+  // Queues the entry of a read route, once. Also queues the pending reads if `status` is a success.
+  void LogReads(int status);
+  // Returns whether a majority has synced the entries.
   Awaitable<ApiStatus> LogChangeOutcome(const ApiResult<HttpResponse>& result);
 
   const Route& route_;
   RequestContext& context_;
   AuditPolicy policy_;
-  std::unique_ptr<wire::AuditEntry> entry_;  // Null if the request is not logged.
+  // Empty if the request is not logged. A change of several matters has an entry for each.
+  std::vector<wire::AuditEntry> entries_;
 };
 
-// Logs the stored files in `context.context_tags`. A handler calls it before a long reply.
-void LogFileReads(const RequestContext& context);
+// Queues the entries of the reads in `context.access`. That also happens before each byte of a
+// successful reply. Thread-safe.
+void LogPendingReads(const RequestContext& context);
 
 // Defined in audit_routes.cc.
 std::vector<Route> BuildAuditRoutes();

@@ -28,9 +28,10 @@ DocumentSource ParseDocumentSource(RequestFields& fields, const std::string& pre
 
 Awaitable<ApiResult<Document>> LoadDocument(RequestContext& context, DocumentSource& source) {
   if (!source.file_id) co_return Document{std::move(source.text).value_or("")};
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(StoredDocument stored,
-                               co_await ReadStoredDocument(context, *source.file_id));
-  co_return Document{std::move(stored.text.text), std::move(stored.text.warnings)};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file,
+                               co_await FindDocument(context, *source.file_id));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(FileText stored, co_await ReadDocument(context, file));
+  co_return Document{std::move(stored.text), std::move(stored.warnings)};
 }
 
 Awaitable<ApiResult<nlohmann::json>> ParseBodyOnWorker(const RequestContext& context) {

@@ -50,6 +50,11 @@ bool IsParseError(error_code error) {
          error != http::error::end_of_stream && error != http::error::partial_message;
 }
 
+bool IsClosedByPeer(int socket_descriptor) {
+  pollfd descriptor{.fd = socket_descriptor, .events = POLLRDHUP};
+  return poll(&descriptor, 1, 0) > 0;
+}
+
 class BeastExchange final : public HttpExchange {
  public:
   explicit BeastExchange(Connection& connection) : connection_(connection) {
@@ -152,15 +157,19 @@ class BeastExchange final : public HttpExchange {
     asio::steady_timer timer(socket.get_executor());
     while (true) {
       const auto [error] = co_await socket.async_wait(asio::socket_base::wait_read, kUseTuple);
-      pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
-      if (error || poll(&descriptor, 1, 0) > 0) co_return;
+      if (error || IsClosedByPeer(socket.native_handle())) co_return;
       timer.expires_after(kDisconnectPollInterval);
       co_await timer.async_wait(kUseTuple);
     }
   }
 
+  std::function<bool()> CreateDisconnectProbe() const override {
+    return std::bind_front(IsClosedByPeer, connection_.tcp.socket().native_handle());
+  }
+
  private:
   Awaitable<void> SendPart(const char* content_type, const std::string& part) {
+    if (on_send_part) on_send_part();
     std::string bytes;
     if (sent_status_ == 0) {
       is_chunked_ = parser_.get().version() >= 11;

@@ -48,6 +48,13 @@ class HttpExchange {
 
   // Returns when the client has closed the connection. Call it after ReadBody only.
   virtual Awaitable<void> WaitForDisconnect() = 0;
+
+  // Returns a function that tells, without blocking, whether the client has closed the connection.
+  // Any thread may call it while this exchange exists.
+  virtual std::function<bool()> CreateDisconnectProbe() const = 0;
+
+  // Unless it is null, it is called before each SendEvents and SendJsonPart to a client.
+  std::function<void()> on_send_part;
 };
 
 }  // namespace seqsplit

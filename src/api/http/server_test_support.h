@@ -40,7 +40,9 @@ class FakeCluster final : public ClusterService {
 
   CallId StartCall(ClientCall call, EventHandler handler) override {
     const std::scoped_lock lock(mutex_);
-    if (const auto* read = std::get_if<ReadRegistryCall>(&call)) {
+    if (const Status status = CheckAccess(call); !status) {
+      handler(CallFailed{status.error()});
+    } else if (const auto* read = std::get_if<ReadRegistryCall>(&call)) {
       handler(has_lease || !read->requires_lease
                   ? ClientEvent(RegistryRead{ListEntries(read->key_prefix)})
                   : CallFailed{{ErrorCode::kUnavailable, "no lease"}});
@@ -90,6 +92,14 @@ class FakeCluster final : public ClusterService {
   std::atomic<bool> is_handover_due = false;
 
  private:
+  Status CheckAccess(const ClientCall& call) {
+    AccessCheck check_access;
+    if (const auto* read = std::get_if<ReadRegistryCall>(&call)) check_access = read->check_access;
+    if (const auto* change = std::get_if<ChangeRegistryCall>(&call))
+      check_access = change->check_access;
+    return check_access ? check_access(std::bind_front(&FakeCluster::ListEntries, this)) : Status();
+  }
+
   RegistryEntries ListEntries(const std::string& key_prefix) const {
     RegistryEntries entries;
     for (const auto& [key, value] : registry_) {

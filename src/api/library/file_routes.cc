@@ -51,7 +51,7 @@ ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
   if (owner_ids.empty() && read_only_ids.empty()) {
     // The cause can be an unconfirmed deletion, so the error has to be confirmed as a change is.
     SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
-        user.registry_key, [](const RegistryReader&) { return MakeUnknownFileError(); }));
+        user.check_access, [](const RegistryReader&) { return MakeUnknownFileError(); }));
   }
   // A deletion in a matter that the caller only reads fails with the error for that.
   for (const std::string& owner_id : owner_ids.empty() ? read_only_ids : owner_ids)
@@ -69,12 +69,12 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file, co_await RunOnLibrary(context, find_file));
   const ApiStatus status =
-      co_await PrepareFileReply(context, file, sends_text ? file.text_byte_count : file.byte_count);
+      co_await context.ReserveBodyBytes(sends_text ? file.text_byte_count : file.byte_count);
   if (!status) co_return std::unexpected(status.error());
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<HttpResponse> {
     if (sends_text) {
       SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
-      SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(file));
+      SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, file));
       json body = json::parse(EncodeFileText(text));
       body.update({{"id", file.id}, {"filename", file.name}, {"token_count", file.token_count}});
       return BuildJsonResponse(body);
@@ -82,7 +82,7 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
     // A browser must not render an uploaded HTML file in this origin.
     HttpResponse response{.headers = {{"Content-Type", "application/octet-stream"},
                                       {"Content-Disposition", "attachment"}}};
-    SEQSPLIT_ASSIGN_OR_RETURN(response.body, library.ReadBytes(file));
+    SEQSPLIT_ASSIGN_OR_RETURN(response.body, ReadFileBytes(context, library, file));
     return response;
   });
 }
@@ -96,15 +96,15 @@ RouteResult SendPageImage(RequestContext& context) {
   // The permit also bounds the memory of the file's bytes.
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
                                co_await AcquireConversionPermit(context));
-  FileInfo file;
   const auto read_bytes = [&](Library& library) -> ApiResult<std::string> {
-    SEQSPLIT_ASSIGN_OR_RETURN(file, library.FindFile(GetLibraryUser(context), context.id));
-    return library.ReadBytes(file);
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file,
+                              library.FindFile(GetLibraryUser(context), context.id));
+    return ReadFileBytes(context, library, file);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string bytes, co_await RunOnLibrary(context, read_bytes));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PageImage page,
                                co_await RenderFilePage(context, bytes, request));
-  const ApiStatus status = co_await PrepareFileReply(context, file, page.jpeg_base64.size());
+  const ApiStatus status = co_await context.ReserveBodyBytes(page.jpeg_base64.size());
   if (!status) co_return std::unexpected(status.error());
   co_return co_await context.RunOnWorker(
       [&]() -> ApiResult<HttpResponse> { return BuildJsonResponse(page); });

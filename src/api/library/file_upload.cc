@@ -127,11 +127,12 @@ Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std:
   co_return Document();
 }
 
-Result<FileInfo> CopyFile(const LibraryUser& user, Library& library, const FileInfo& source,
+Result<FileInfo> CopyFile(const RequestContext& context, Library& library, const FileInfo& source,
                           const std::string& matter_id) {
+  const LibraryUser user = GetLibraryUser(context);
   if (source.owner_id == matter_id) return UpdateAttributes(user, library, source);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library.ReadBytes(source));
-  SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(source));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFileBytes(context, library, source));
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, source));
   FileInfo copy = source;
   copy.owner_id = matter_id;
   SEQSPLIT_ASSIGN_OR_RETURN(FileInfo stored, library.StoreFile(user, copy, bytes, text));
@@ -247,7 +248,7 @@ Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
             context.principal.id, file.byte_count + file.text_byte_count, deadline));
     file.batch_id = batch_id;
     const auto copy_file = [&](Library& library) -> ApiResult<FileInfo> {
-      return CopyFile(GetLibraryUser(context), library, file, matter_id);
+      return CopyFile(context, library, file, matter_id);
     };
     SEQSPLIT_ASSIGN_OR_CO_RETURN(file, co_await RunOnLibrary(context, copy_file));
   }

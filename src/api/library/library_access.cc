@@ -1,5 +1,6 @@
 #include "api/library/library_access.h"
 
+#include "api/audit/request_audit.h"
 #include "selection/selection_service.h"
 
 namespace seqsplit {
@@ -10,6 +11,40 @@ RouteResult RunLibraryHandler(LibraryHandler handler, RequestContext& context) {
                                   [&](Library& library) { return handler(context, library); });
 }
 
+// An ID names each copy of its file, so a question about it is an activity in all their matters.
+Status RecordFileActivity(const LibraryUser& user, Library& library, const FileInfo& file) {
+  if (IsMatterPrincipal(file.owner_id))
+    SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(file.owner_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
+  for (const Matter& matter : matters) {
+    if (matter.retention_ms == 0 || matter.id == file.owner_id) continue;
+    // A matter whose files are unreachable can have a copy.
+    const auto table = library.ListFiles(matter.id);
+    if (!table || (*table)->files.contains(file.id))
+      SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(matter.id));
+  }
+  return {};
+}
+
+Status OpenFile(const RequestContext& context, Library& library, const FileInfo& file) {
+  if (IsMatterPrincipal(file.owner_id))
+    SEQSPLIT_RETURN_IF_ERROR(OpenMatter(context, library, file.owner_id, MatterRole::kRead));
+  if (context.GetRequest().method != "GET")
+    SEQSPLIT_RETURN_IF_ERROR(RecordFileActivity(GetLibraryUser(context), library, file));
+  context.access->AddFile(file);
+  if (context.logs_reads_at_once) LogPendingReads(context);
+  return {};
+}
+
+// A step can have its file's text inline, so only this check notices the file's deletion.
+Status OpenStepFile(RequestContext& context, Library& library, const FileInfo& file) {
+  LibraryUser user = GetLibraryUser(context);
+  user.preferred_matter_id = file.owner_id;
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo current, library.FindFile(user, file.id));
+  AddPromptOwner(context, current.owner_id);
+  return OpenFile(context, library, current);
+}
+
 }  // namespace
 
 Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHandler handler,
@@ -18,17 +53,45 @@ Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHan
           std::bind_front(RunLibraryHandler, handler)};
 }
 
-Awaitable<ApiStatus> ApplyMatterHeader(RequestContext& context) {
+Awaitable<ApiStatus> OpenNamedMatters(RequestContext& context) {
   const std::string matter_id = context.GetRequest().GetHeader("seqsplit-matter");
-  if (matter_id.empty()) co_return ApiStatus();
+  const bool has_step_file = context.review_step && context.review_step->file;
+  if (matter_id.empty() && !IsMatterPrincipal(context.id) && !has_step_file) co_return ApiStatus();
   const bool is_read = context.GetRequest().method == "GET";
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
-    SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(GetLibraryUser(context), matter_id,
-                                                 is_read ? MatterRole::kRead : MatterRole::kEdit));
-    if (!is_read) SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(matter_id));
-    context.principal.matter_id = context.principal.context_matter_id = matter_id;
-    return {};
+    if (!matter_id.empty()) {
+      SEQSPLIT_RETURN_IF_ERROR(
+          OpenMatter(context, library, matter_id, is_read ? MatterRole::kRead : MatterRole::kEdit));
+      if (!is_read) SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(matter_id));
+      context.principal.matter_id = context.principal.context_matter_id = matter_id;
+    }
+    if (IsMatterPrincipal(context.id)) {
+      // The handler refuses a person who is no member. A change does so only with a majority.
+      const Status status = OpenMatter(context, library, context.id, MatterRole::kRead);
+      if (!status && status.error().code != ErrorCode::kNotFound) return status;
+    }
+    return has_step_file ? OpenStepFile(context, library, *context.review_step->file) : Status();
   });
+}
+
+Status OpenMatter(const RequestContext& context, Library& library, const std::string& matter_id,
+                  MatterRole role) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const Matter matter,
+                            library.CheckAccess(GetLibraryUser(context), matter_id, role));
+  context.access->AddMatter(matter, role);
+  return {};
+}
+
+Result<FileText> ReadFileText(const RequestContext& context, Library& library,
+                              const FileInfo& file) {
+  SEQSPLIT_RETURN_IF_ERROR(OpenFile(context, library, file));
+  return library.ReadText(file);
+}
+
+Result<std::string> ReadFileBytes(const RequestContext& context, Library& library,
+                                  const FileInfo& file) {
+  SEQSPLIT_RETURN_IF_ERROR(OpenFile(context, library, file));
+  return library.ReadBytes(file);
 }
 
 ApiStatus CheckHasText(const FileInfo& file) {
@@ -38,45 +101,59 @@ ApiStatus CheckHasText(const FileInfo& file) {
                                   file.error_message.empty() ? "." : ": ", file.error_message));
 }
 
-Awaitable<ApiStatus> PrepareFileReply(RequestContext& context, const FileInfo& file,
-                                      size_t byte_count) {
-  if (IsMatterPrincipal(file.owner_id)) context.principal.context_matter_id = file.owner_id;
-  return context.ReserveBodyBytes(byte_count);
-}
-
-Awaitable<ApiResult<StoredDocument>> ReadStoredDocument(RequestContext& context,
-                                                        const std::string& file_id) {
-  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<StoredDocument> {
+Awaitable<ApiResult<FileInfo>> FindDocument(const RequestContext& context,
+                                            const std::string& file_id) {
+  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<FileInfo> {
     SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file, library.FindFile(GetLibraryUser(context), file_id));
     SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
-    if (IsMatterPrincipal(file.owner_id)) {
-      SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(file.owner_id));
-      context.principal.file_matter_ids.insert(file.owner_id);
-    }
-    SEQSPLIT_ASSIGN_OR_RETURN(FileText text, library.ReadText(file));
-    std::ranges::move(ListContextTags(file), std::back_inserter(context.context_tags));
-    // The file's erasure then also erases the embeddings of a request with another scope.
-    context.services.settings.selection->NoteScopeUse(
-        file.owner_id, context.principal.GetEmbeddingScope(), context.last_byte_time);
-    return StoredDocument{std::move(file), std::move(text)};
+    return file;
   });
+}
+
+Awaitable<ApiResult<FileText>> ReadDocument(const RequestContext& context, const FileInfo& file) {
+  co_return co_await RunOnLibrary(
+      context, [&](Library& library) { return ReadFileText(context, library, file); });
+}
+
+void AddPromptOwner(RequestContext& context, const std::string& owner_id) {
+  Principal& principal = context.principal;
+  context.prompt_owner_ids.insert(owner_id);
+  if (principal.matter_id.empty()) {
+    const bool is_shared = context.prompt_owner_ids.size() == 1 && IsMatterPrincipal(owner_id);
+    principal.context_matter_id = is_shared ? owner_id : "";
+  }
+  // A file's erasure then also erases the embeddings of a request with another scope.
+  for (const std::string& id : context.prompt_owner_ids) {
+    if (id.empty()) continue;
+    context.services.settings.selection->NoteScopeUse(id, principal.GetEmbeddingScope(),
+                                                      context.last_byte_time);
+  }
 }
 
 Awaitable<ApiStatus> InheritStoredFiles(RequestContext& context,
                                         const wire::ResponseHeader& previous) {
-  Principal& principal = context.principal;
-  const bool has_own_files = !context.context_tags.empty();
-  std::ranges::copy(previous.context_tags(), std::back_inserter(context.context_tags));
-  if (!principal.matter_id.empty()) co_return ApiStatus();
-  const auto tag = std::ranges::find_if(previous.context_tags(), [&](const std::string& id) {
-    return previous.cache_scope().ends_with(GetMatterScope(id));
-  });
-  const std::string matter_id = tag == previous.context_tags().end() ? "" : *tag;
-  if (principal.context_matter_id != matter_id) principal.context_matter_id.clear();
-  if (has_own_files || matter_id.empty()) co_return ApiStatus();
+  if (previous.context_tags().empty()) {
+    AddPromptOwner(context, "");
+    co_return ApiStatus();
+  }
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
-    if (library.CheckAccess(GetLibraryUser(context), matter_id, MatterRole::kRead))
-      principal.context_matter_id = matter_id;
+    std::string shared_matter_id;
+    for (const std::string& tag : previous.context_tags()) {
+      context.access->AddContextTag(tag);
+      if (!IsOwnerTag(tag)) continue;
+      AddPromptOwner(context, tag);
+      if (!IsMatterPrincipal(tag)) continue;
+      // A former member keeps their private conversation.
+      const Result<Matter> matter =
+          library.CheckAccess(GetLibraryUser(context), tag, MatterRole::kRead);
+      if (!matter && matter.error().code == ErrorCode::kNotFound) continue;
+      if (!matter) return std::unexpected(matter.error());
+      SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(tag));
+      if (!previous.cache_scope().ends_with(GetMatterScope(tag))) continue;
+      context.access->AddMatter(*matter, MatterRole::kRead);
+      shared_matter_id = tag;
+    }
+    AddPromptOwner(context, shared_matter_id);
     return {};
   });
 }

@@ -9,7 +9,8 @@ namespace seqsplit {
 
 inline LibraryUser GetLibraryUser(const RequestContext& context) {
   const Principal& principal = context.principal;
-  return {principal.id, principal.first_readable_rotation, principal.registry_key};
+  return {principal.id, principal.first_readable_rotation,
+          context.access ? context.access->BuildChangeCheck() : nullptr, principal.matter_id};
 }
 
 // Returns `function(library)`, which runs on a thread that may block.
@@ -27,29 +28,36 @@ using LibraryHandler = ApiResult<HttpResponse> (*)(RequestContext&, Library&);
 Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHandler handler,
                         Access access = Access::kUser);
 
-// Sets the principal's matter from the header Seqsplit-Matter, if there is one. A GET request needs
-// the role kRead in it, and any other kEdit.
-Awaitable<ApiStatus> ApplyMatterHeader(RequestContext& context);
+// Opens the matter of the header Seqsplit-Matter, in which a GET request needs the role kRead and
+// any other kEdit. Also opens the matter in the path, and the file of a review's step.
+Awaitable<ApiStatus> OpenNamedMatters(RequestContext& context);
 
-struct StoredDocument {
-  FileInfo file;
-  FileText text;
-};
+// Checks the person's `role` in the matter, and makes its loss end the request. Blocks.
+Status OpenMatter(const RequestContext& context, Library& library, const std::string& matter_id,
+                  MatterRole role);
+
+// These two are the only readers of a stored document. They open its matter, and add the file to
+// `context.access`. Unless the method is GET, they restart the retention periods. They block.
+Result<FileText> ReadFileText(const RequestContext& context, Library& library,
+                              const FileInfo& file);
+Result<std::string> ReadFileBytes(const RequestContext& context, Library& library,
+                                  const FileInfo& file);
 
 // Fails with the error of the file's conversion if it has no text.
 ApiStatus CheckHasText(const FileInfo& file);
 
-// Reserves the memory of a reply with `byte_count` bytes of `file`, and lets the person's removal
-// from its matter end that reply.
-Awaitable<ApiStatus> PrepareFileReply(RequestContext& context, const FileInfo& file,
-                                      size_t byte_count);
+// Both run their Library call on a thread that may block. The first also applies CheckHasText.
+Awaitable<ApiResult<FileInfo>> FindDocument(const RequestContext& context,
+                                            const std::string& file_id);
+Awaitable<ApiResult<FileText>> ReadDocument(const RequestContext& context, const FileInfo& file);
 
-// Reads a file for the request's prompt, and adds its context tags.
-Awaitable<ApiResult<StoredDocument>> ReadStoredDocument(RequestContext& context,
-                                                        const std::string& file_id);
+// Notes that the prompt has a file of `owner_id`, which is empty for an attachment. Without the
+// header Seqsplit-Matter, a request has a matter's scope only if that is the owner of all its
+// files.
+void AddPromptOwner(RequestContext& context, const std::string& owner_id);
 
 // For a request that continues `previous`: adopts its context tags, and its matter's context scope
-// if the person is still a member.
+// if the person is still a member. Restarts the retention periods of their matters.
 Awaitable<ApiStatus> InheritStoredFiles(RequestContext& context,
                                         const wire::ResponseHeader& previous);
 

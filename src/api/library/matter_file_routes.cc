@@ -112,11 +112,11 @@ ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& libra
 RouteResult SendMatterFileText(RequestContext& context) {
   const auto find_file = [&](Library& library) { return FindMatterFile(context, library); };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const FileInfo file, co_await RunOnLibrary(context, find_file));
-  const ApiStatus status = co_await PrepareFileReply(context, file, file.text_byte_count);
+  const ApiStatus status = co_await context.ReserveBodyBytes(file.text_byte_count);
   if (!status) co_return std::unexpected(status.error());
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<HttpResponse> {
     SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
-    SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library.ReadText(file));
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, file));
     const json part = {{"type", "text"}, {"text", text.text}};
     return BuildJsonResponse({{"object", "vector_store.file_content.page"},
                               {"data", json::array({part})},

@@ -132,7 +132,7 @@ ApiResult<std::vector<FileInfo>> CreateEmptyMatter(const RequestContext& context
   const LibraryUser user = GetLibraryUser(context);
   const MatterEntry matter = update.ApplyTo({{.id = context.id, .created_unix_ms = time.unix_ms}});
   SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
-      user.registry_key, [=](const RegistryReader& read_registry) {
+      user.check_access, [=](const RegistryReader& read_registry) {
         return BuildMatterCreation(read_registry, user, matter, time);
       }));
   return files;
@@ -178,7 +178,7 @@ ApiResult<HttpResponse> UpdateMatter(RequestContext& context, Library& library) 
                           .is_ordered = true};
   };
   SEQSPLIT_RETURN_IF_ERROR(
-      library.GetClient().ChangeRegistry(context.principal.registry_key, build_change));
+      library.GetClient().ChangeRegistry(context.access->BuildChangeCheck(), build_change));
   return RetrieveMatter(context, library);
 }
 
@@ -189,7 +189,7 @@ ApiResult<HttpResponse> DeleteMatter(RequestContext& context, Library& library) 
     return BuildMatterErasure(id);
   };
   SEQSPLIT_RETURN_IF_ERROR(
-      library.GetClient().ChangeRegistry(context.principal.registry_key, build_change));
+      library.GetClient().ChangeRegistry(context.access->BuildChangeCheck(), build_change));
   return BuildJsonResponse(
       {{"id", context.id}, {"object", "vector_store.deleted"}, {"deleted", true}});
 }

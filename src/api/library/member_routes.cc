@@ -48,8 +48,12 @@ ApiResult<HttpResponse> ListMembers(RequestContext& context, Library& library) {
 
 Status ChangeMember(const RequestContext& context, Library& library,
                     std::optional<MatterRole> role) {
+  const Result<Matter> matter =
+      library.CheckAccess(GetLibraryUser(context), context.id, MatterRole::kEdit);
+  if (matter && matter->retention_ms > 0)
+    SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(context.id));
   return library.GetClient().ChangeRegistry(
-      context.principal.registry_key,
+      context.access->BuildChangeCheck(),
       [role, user = GetLibraryUser(context), matter_id = context.id,
        person_id = context.child_id](const RegistryReader& read_registry) {
         return BuildMemberChange(read_registry, user, matter_id, person_id, role);
@@ -107,7 +111,8 @@ ApiResult<HttpResponse> ReassignMatter(RequestContext& context, Library& library
   SEQSPLIT_ASSIGN_OR_RETURN(const LibraryTime time, library.ReadTime());
   const Reassignment reassignment{time.unix_ms, context.principal.id, person_id};
   SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
-      context.principal.registry_key, [=, id = context.id](const RegistryReader& read_registry) {
+      context.access->BuildChangeCheck(),
+      [=, id = context.id](const RegistryReader& read_registry) {
         return BuildReassignment(read_registry, id, reassignment, time);
       }));
   return BuildJsonResponse({{"id", context.id}, {"person_id", person_id}});

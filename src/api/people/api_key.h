@@ -63,7 +63,6 @@ struct Principal {
   // These two apply to one request, and are set only after a check of the membership.
   std::string matter_id;          // Of the header Seqsplit-Matter. It owns the request's records.
   std::string context_matter_id;  // That one, or else the matter of all the request's files.
-  std::set<std::string> file_matter_ids;  // Of the files that the request has read.
 
   bool HasDirectoryAccount() const { return !directory.account_id.empty(); }
   // Returns the principal of the request's records.

@@ -8,8 +8,6 @@
 #include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "base/unix_time.h"
-#include "cluster/directory_key.h"
-#include "cluster/library_keys.h"
 
 namespace seqsplit {
 namespace {
@@ -21,6 +19,11 @@ constexpr const char* kUnknownKeyMessage = "The API key is unknown or was revoke
 constexpr auto kRegistrationRetryInterval = std::chrono::milliseconds(50);
 constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
 constexpr auto kLateCheckDelay = std::chrono::milliseconds(100);
+
+// No key has the call's prefix, so it returns only the result of `check_access`.
+ReadRegistryCall BuildCheckCall(AccessCheck check_access) {
+  return {.key_prefix = "/", .requires_lease = false, .check_access = std::move(check_access)};
+}
 
 ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
   if (!registry.entries.empty()) {
@@ -113,16 +116,13 @@ Awaitable<ApiResult<Principal>> AuthenticateCredential(ClusterService& cluster,
   if (!key && key.error().status == 401) key.error().message = kEndedCredentialMessage;
   if (key) key = CheckKeyIsEnabled(*key);
   if (!key) co_return key;
-  // Without a directory, nothing would end the credentials of a disabled account.
-  const ClientCall directory_call = ReadRegistryCall{kDirectoryConfigurationKey};
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead directory,
-                               co_await CallCluster<RegistryRead>(cluster, directory_call));
-  if (directory.entries.empty() || directory.entries.front().second.empty()) {
-    co_return MakeError(ErrorCode::kUnauthenticated,
-                        "This session or key is of a directory account, and works again once an "
-                        "administrator has run `seqsplit directory set`.");
-  }
-  co_return ApplyCredential(*std::move(key), credential);
+  const Principal principal = ApplyCredential(*std::move(key), credential);
+  const ClientCall check_call = BuildCheckCall([principal](const RegistryReader& read_registry) {
+    return CheckPrincipal(read_registry, principal);
+  });
+  const ApiResult<RegistryRead> checked = co_await CallCluster<RegistryRead>(cluster, check_call);
+  if (!checked) co_return std::unexpected(checked.error());
+  co_return principal;
 }
 
 }  // namespace
@@ -148,71 +148,45 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
   co_return CheckKeyIsEnabled(principal);
 }
 
-RevocationMonitor::RevocationMonitor(ClusterService& cluster, const Principal& principal)
+RevocationMonitor::RevocationMonitor(ClusterService& cluster, const RequestAccess& access)
     : cluster_(cluster),
-      expiry_unix_ms_(principal.credential.expiry_unix_ms),
-      next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {
-  entries_.push_back({principal.registry_key, {ErrorCode::kUnauthenticated, kUnknownKeyMessage}});
-  if (const UsedCredential& credential = principal.credential; !credential.registry_key.empty()) {
-    entries_.push_back({credential.registry_key,
-                        {ErrorCode::kUnauthenticated, kEndedCredentialMessage},
-                        credential.secret_hash});
-  }
-  std::set<std::string> matter_ids = principal.file_matter_ids;
-  if (!principal.context_matter_id.empty()) matter_ids.insert(principal.context_matter_id);
-  for (const std::string& matter_id : matter_ids) {
-    entries_.push_back({FormatMemberKey(principal.id, matter_id),
-                        {ErrorCode::kNotFound, "You are no longer a member of the matter."}});
-  }
-}
+      check_access_(access.BuildAccessCheck()),
+      next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {}
 
-ApiStatus RevocationMonitor::MonitoredEntry::FinishRead(const std::optional<ClientEvent>& event) {
+Status RevocationMonitor::FinishCheck(const std::optional<ClientEvent>& event) {
   if (!event) return {};
-  pending_read.reset();
-  const auto* registry = std::get_if<RegistryRead>(&*event);
-  if (registry != nullptr && (registry->entries.empty() || registry->entries[0].second.empty() ||
-                              !registry->entries[0].second.contains(required_text)))
-    return std::unexpected(error);
-  return {};
+  pending_check_.reset();
+  const auto* failure = std::get_if<CallFailed>(&*event);
+  if (failure == nullptr || ApiError(failure->error).status >= 500) return {};
+  return std::unexpected(failure->error);
 }
 
-Awaitable<ApiStatus> RevocationMonitor::CheckKey() {
-  if (expiry_unix_ms_ != 0 && GetUnixTimeMs() >= expiry_unix_ms_)
-    co_return MakeError(ErrorCode::kUnauthenticated, kEndedCredentialMessage);
+Awaitable<Status> RevocationMonitor::CheckKey() {
   const auto now = PendingCall::Clock::now();
-  for (MonitoredEntry& entry : entries_) {
-    if (!entry.pending_read) continue;
-    const ApiStatus status = entry.FinishRead(entry.pending_read->PollEvent());
+  if (pending_check_) {
+    const Status status = FinishCheck(pending_check_->PollEvent());
     if (!status) co_return status;
   }
-  if (now < next_check_time_) co_return ApiStatus();
+  if (now < next_check_time_) co_return Status();
   const bool is_late = now >= next_check_time_ + kLateCheckDelay;
   next_check_time_ = now + kRevocationCheckInterval;
   const auto strand = co_await boost::asio::this_coro::executor;
-  for (MonitoredEntry& entry : entries_) {
-    if (entry.pending_read) continue;
-    entry.pending_read = std::make_unique<PendingCall>(
-        strand, cluster_,
-        ReadRegistryCall{.key_prefix = entry.registry_key, .requires_lease = false});
-  }
-  if (!is_late) co_return ApiStatus();
-  for (MonitoredEntry& entry : entries_) {
-    const std::optional<ClientEvent> event =
-        co_await entry.pending_read->WaitForEvent(now + kLateCheckDelay);
-    const ApiStatus status = entry.FinishRead(event);
-    if (!status) co_return status;
-  }
-  co_return ApiStatus();
+  if (!pending_check_)
+    pending_check_ = std::make_unique<PendingCall>(strand, cluster_, BuildCheckCall(check_access_));
+  if (!is_late) co_return Status();
+  co_return FinishCheck(co_await pending_check_->WaitForEvent(now + kLateCheckDelay));
 }
 
-Awaitable<void> RevocationMonitor::WaitForRevocation() {
+Awaitable<Error> RevocationMonitor::WaitForRevocation() {
   const auto strand = co_await boost::asio::this_coro::executor;
   boost::asio::steady_timer timer(strand);
   while (true) {
     timer.expires_at(next_check_time_);
     co_await timer.async_wait(boost::asio::use_awaitable);
-    const ApiStatus status = co_await CheckKey();
-    if (!status) co_return;
+    Status status = co_await CheckKey();
+    if (status && pending_check_)
+      status = FinishCheck(co_await pending_check_->WaitForEvent(next_check_time_));
+    if (!status) co_return status.error();
   }
 }
 

@@ -6,7 +6,7 @@
 #include "api/answers/pending_call.h"
 #include "api/http/api_error.h"
 #include "api/http/awaitable.h"
-#include "api/people/api_key.h"
+#include "api/people/request_access.h"
 #include "cluster/cluster_service.h"
 
 namespace seqsplit {
@@ -20,37 +20,28 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
                                                     std::string_view initial_api_key_hash,
                                                     bool requires_confirmation);
 
-// Detects the revocation of an open request's key. A stream continues without a lease, so this
-// reads the entry that the node last learned. Used on one strand
-// only.
+// Detects that an open request has lost its access. A stream continues without a lease, so this
+// checks the registry that the node last learned. Used on one strand only.
 class RevocationMonitor {
  public:
-  // The removal of `principal` from a matter that the request uses counts as a revocation too.
-  RevocationMonitor(ClusterService& cluster, const Principal& principal);
+  RevocationMonitor(ClusterService& cluster, const RequestAccess& access);
 
-  // Fails with status 401 or 404 if a completed read shows a revocation. Starts any read that is
-  // due. Waits for it only if the call is late, as after a write that a slow reader has blocked.
-  Awaitable<ApiStatus> CheckKey();
+  // Fails with status 401, 403 or 404 if a completed check shows a revocation. Starts any check
+  // that is due. Waits for it only if the call is late, as after a write that a slow reader has
+  // blocked.
+  Awaitable<Status> CheckKey();
 
-  // Returns once the key is revoked.
-  Awaitable<void> WaitForRevocation();
+  // Returns the error of the first check that fails.
+  Awaitable<Error> WaitForRevocation();
 
   PendingCall::Clock::time_point GetNextCheckTime() const { return next_check_time_; }
 
  private:
-  // A registry entry that must have a value.
-  struct MonitoredEntry {
-    std::string registry_key;
-    Error error;
-    std::string required_text;  // A part of the value.
-    std::unique_ptr<PendingCall> pending_read;
-
-    ApiStatus FinishRead(const std::optional<ClientEvent>& event);
-  };
+  Status FinishCheck(const std::optional<ClientEvent>& event);
 
   ClusterService& cluster_;
-  int64_t expiry_unix_ms_;  // As in UsedCredential.
-  std::vector<MonitoredEntry> entries_;
+  AccessCheck check_access_;
+  std::unique_ptr<PendingCall> pending_check_;
   PendingCall::Clock::time_point next_check_time_;
 };
 

@@ -61,6 +61,8 @@ struct AttachedFile {
   std::string name;  // Empty if the part has none.
   std::string bytes;
   std::string file_id;  // Of a stored file, in place of `bytes`.
+  std::optional<FileInfo> stored;
+  Document document;
 };
 
 ApiResult<AttachedFile> ReadAttachedFile(const FilePart& file) {
@@ -98,23 +100,24 @@ bool NeedsConversion(const FilePart& file) {
          (file.part->contains("file") && file.part->at("file").contains("file_data"));
 }
 
-// Gives a stored file without a name its own, and adds its owner, or else "", to `owner_ids`.
-Awaitable<ApiResult<Document>> ReadDocument(RequestContext& context, AttachedFile& file,
-                                            std::set<std::string>& owner_ids) {
-  Document document;
+// Converts an attachment, or finds a stored file. Returns the size of its text.
+Awaitable<ApiResult<size_t>> PrepareDocument(RequestContext& context, AttachedFile& file) {
   if (file.file_id.empty()) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(ConvertedFile converted,
                                  co_await ConvertFile(context, file.bytes));
-    owner_ids.emplace();
-    co_return std::move(converted.document);
+    AddPromptOwner(context, "");
+    file.document = std::move(converted.document);
+    co_return file.document.text.size();
   }
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(StoredDocument stored,
-                               co_await ReadStoredDocument(context, file.file_id));
-  if (file.name.empty()) file.name = stored.file.name;
-  owner_ids.insert(stored.file.owner_id);
-  document.text = std::move(stored.text.text);
-  document.warnings = std::move(stored.text.warnings);
-  co_return document;
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(file.stored, co_await FindDocument(context, file.file_id));
+  AddPromptOwner(context, file.stored->owner_id);
+  if (file.name.empty()) file.name = file.stored->name;
+  co_return file.stored->text_byte_count;
+}
+
+std::unexpected<ApiError> AttributeError(ApiError error, const AttachedFile& file) {
+  error.parameter = file.path;
+  return std::unexpected(std::move(error));
 }
 
 // Returns the text that replaces each file part.
@@ -136,16 +139,11 @@ Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestConte
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<AttachedFile> files, co_await context.RunOnWorker([&] {
     return ReadAttachedFiles(context);
   }));
-  std::vector<std::string> texts;
   size_t text_byte_count = 0;
-  std::set<std::string> owner_ids;
   for (AttachedFile& file : files) {
-    ApiResult<Document> converted = co_await ReadDocument(context, file, owner_ids);
-    if (!converted) {
-      converted.error().parameter = file.path;
-      co_return std::unexpected(converted.error());
-    }
-    text_byte_count += converted->text.size();
+    const ApiResult<size_t> byte_count = co_await PrepareDocument(context, file);
+    if (!byte_count) co_return AttributeError(byte_count.error(), file);
+    text_byte_count += *byte_count;
     if (const size_t limit = context.services.settings.limits.max_json_body_bytes;
         text_byte_count > limit) {
       co_return MakeApiError(
@@ -153,17 +151,22 @@ Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestConte
           fmt::format("The text of the request's files exceeds the limit of {} bytes.", limit),
           file.path);
     }
-    for (const std::string& warning : converted->warnings) {
-      context.AddWarning(fmt::format("{}: {}", file.path, warning));
-    }
-    texts.push_back(FormatFilePart(file.name, converted->text));
   }
-  if (context.principal.matter_id.empty() && owner_ids.size() == 1 &&
-      IsMatterPrincipal(*owner_ids.begin())) {
-    context.principal.context_matter_id = *owner_ids.begin();
-  }
+  // One reservation for all files, so that no waiting request holds a part of its memory.
   const ApiStatus quota_status = co_await context.ReserveDerivedBytes(text_byte_count);
   if (!quota_status) co_return std::unexpected(quota_status.error());
+  std::vector<std::string> texts;
+  for (AttachedFile& file : files) {
+    Document document = std::move(file.document);
+    if (file.stored) {
+      ApiResult<FileText> text = co_await ReadDocument(context, *file.stored);
+      if (!text) co_return AttributeError(text.error(), file);
+      document = {std::move(text->text), std::move(text->warnings)};
+    }
+    for (const std::string& warning : document.warnings)
+      context.AddWarning(fmt::format("{}: {}", file.path, warning));
+    texts.push_back(FormatFilePart(file.name, document.text));
+  }
   co_return texts;
 }
 

@@ -35,8 +35,10 @@ Awaitable<void> ToolPrefix::CacheAfterRefusal(const RequestContext& context,
   }
   error.message += fmt::format(
       " (the {} tokens of the tool definitions are being cached for a retry)", tokens->size());
-  services.cluster.StartCall(PrefillCall{*std::move(tokens), context.principal.GetRecordOwner(),
-                                         context.principal.GetCacheScope()},
+  services.cluster.StartCall(PrefillCall{.prompt_tokens = *std::move(tokens),
+                                         .principal = context.principal.GetRecordOwner(),
+                                         .cache_scope = context.principal.GetCacheScope(),
+                                         .context_tags = context.access->ListContextTags()},
                              [](const ClientEvent&) {});
 }
 

@@ -10,8 +10,10 @@ using nlohmann::json;
 
 class MemoryExchange final : public HttpExchange {
  public:
-  MemoryExchange(HttpRequest request, std::string body)
-      : request_(std::move(request)), request_body_(std::move(body)) {}
+  MemoryExchange(const HttpExchange& outer_exchange, HttpRequest request, std::string body)
+      : outer_exchange_(outer_exchange),
+        request_(std::move(request)),
+        request_body_(std::move(body)) {}
 
   const HttpRequest& GetRequest() const override { return request_; }
   const std::string& GetResponseBody() const { return response_.body; }
@@ -45,7 +47,12 @@ class MemoryExchange final : public HttpExchange {
     return WaitForDelay(std::chrono::steady_clock::duration::max());
   }
 
+  std::function<bool()> CreateDisconnectProbe() const override {
+    return outer_exchange_.CreateDisconnectProbe();
+  }
+
  private:
+  const HttpExchange& outer_exchange_;
   HttpRequest request_;
   std::string request_body_;
   HttpResponse response_{.status = 0};
@@ -61,16 +68,18 @@ Awaitable<void> WaitForDelay(std::chrono::steady_clock::duration delay) {
 
 Awaitable<ApiResult<json>> InternalClient::RequestJson(std::string method, std::string path,
                                                        std::string body,
-                                                       std::string idempotency_key) {
+                                                       std::string idempotency_key,
+                                                       ReviewStep step) {
   HttpRequest request{.method = std::move(method),
                       .path = std::move(path),
                       .headers = context_.GetRequest().headers};
   request.headers.erase("transfer-encoding");
   request.headers["content-length"] = std::to_string(body.size());
   request.headers["idempotency-key"] = std::move(idempotency_key);
-  MemoryExchange exchange(std::move(request), std::move(body));
+  MemoryExchange exchange(context_.exchange, std::move(request), std::move(body));
   std::atomic<bool> is_authenticated = false;
-  co_await router_.HandleExchange(exchange, context_.client_address, is_authenticated);
+  co_await router_.HandleExchange(exchange, context_.client_address, is_authenticated,
+                                  std::move(step));
   json reply = json::parse(exchange.GetResponseBody());
   if (exchange.GetSentStatus() == 200) co_return reply;
   const json& error = reply.at("error");

@@ -13,7 +13,8 @@ class InternalClient {
 
   // Returns the body of the reply, which must not be a stream.
   Awaitable<ApiResult<nlohmann::json>> RequestJson(std::string method, std::string path,
-                                                   std::string body, std::string idempotency_key);
+                                                   std::string body, std::string idempotency_key,
+                                                   ReviewStep step = {});
 
  private:
   const RequestContext& context_;

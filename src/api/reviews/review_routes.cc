@@ -129,19 +129,20 @@ ApiStatus ResolveDocument(RequestContext& context, Library& library, const Revie
   } else if (!document.file_id.empty()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file,
                               OpenStore(context).FindDocumentFile(document.file_id));
-    SEQSPLIT_ASSIGN_OR_RETURN(FileText text, library.ReadText(file));
+    SEQSPLIT_ASSIGN_OR_RETURN(FileText text, ReadFileText(context, library, file));
     document.name = file.name;
     document.warnings = std::move(text.warnings);
   }
   return {};
 }
 
-ApiStatus PlanSections(const ReviewStore& store, int context_token_limit, Review& review) {
+ApiStatus PlanSections(const RequestContext& context, int context_token_limit, Review& review) {
   review.context_token_limit = context_token_limit;
   for (size_t index = 0; index < review.documents.size(); ++index) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string text,
-                              store.ReadDocumentText(review.documents[index]));
-    AppendSections(review, index, text);
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        const ReviewDocumentText document,
+        ReadReviewDocument(context, OpenStore(context), review.documents[index]));
+    AppendSections(review, index, document.text);
     if (review.sections.size() > kMaxSectionCount) {
       return MakeError(ErrorCode::kLimitExceeded, "The documents have more than {} sections.",
                        kMaxSectionCount);
@@ -177,7 +178,7 @@ ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, R
 
   const ReviewStore store = OpenStore(context);
   if (previous->id.empty() && review.columns.empty()) {
-    SEQSPLIT_RETURN_IF_ERROR(PlanSections(store, context_token_limit, review));
+    SEQSPLIT_RETURN_IF_ERROR(PlanSections(context, context_token_limit, review));
   } else if (!previous->question.empty() || !review.question.empty()) {
     // The IDs of notes are positions, so they hold only for one question and one list of documents.
     if (review.question != previous->question ||
@@ -233,13 +234,10 @@ ApiResult<HttpResponse> RetrieveDocument(RequestContext& context, Library& /*lib
   const auto document = std::ranges::find(review.documents, context.child_id, &ReviewDocument::id);
   if (document == review.documents.end())
     return MakeError(ErrorCode::kNotFound, "The review has no document '{}'.", context.child_id);
-  const ReviewStore store = OpenStore(context);
-  if (!document->file_id.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file, store.FindDocumentFile(document->file_id));
-    context.context_tags = ListContextTags(file);
-  }
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, store.ReadDocumentText(*document));
-  return BuildJsonResponse({{"id", document->id}, {"name", document->name}, {"text", text}});
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewDocumentText content,
+                            ReadReviewDocument(context, OpenStore(context), *document));
+  return BuildJsonResponse(
+      {{"id", document->id}, {"name", document->name}, {"text", content.text}});
 }
 
 ApiResult<HttpResponse> WriteVerdict(RequestContext& context, Library& /*library*/) {

@@ -50,6 +50,8 @@ class ReviewRun {
     open_document_count_ =
         std::clamp<size_t>(step_count / std::max<size_t>(review_.columns.size(), 1), 1,
                            kOpenDocumentCountPerNode * node_count);
+    // A run without a stream also takes long, so its audit entry does not wait for the reply.
+    if (context_.exchange.on_send_part) context_.exchange.on_send_part();
     co_await (MakeAndStoreResults() || SendEventsUntilEnd());
     const json review = FormatReview(review_, results_);
     if (is_streamed_) {
@@ -80,7 +82,8 @@ class ReviewRun {
   // Only this coroutine ends the run, so that no cancellation interrupts a write. It never throws,
   // because the operator || would then wait for the steps.
   Awaitable<void> SendEventsUntilEnd() try {
-    RevocationMonitor monitor(context_.services.cluster, context_.principal);
+    RevocationMonitor monitor(context_.services.cluster, *context_.access);
+    context_.has_own_monitor = true;
     for (Clock::time_point keep_alive_time; status_ && !is_finished_;) {
       const ApiStatus key_status = co_await monitor.CheckKey();
       if (!key_status) {
@@ -152,7 +155,7 @@ class ReviewRun {
     RecordFailure({500, "data_corrupt", "The stored review is malformed."});
   }
 
-  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request) {
+  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request, const ReviewStep& source) {
     request["metadata"] = {{"conversation", review_.id}, {"review", review_.id}};
     const std::string body = request.dump();
     request = nullptr;
@@ -160,7 +163,7 @@ class ReviewRun {
         Sha256().Update(context_.services.settings.model_shape.model_hash).Update(body).Finish());
     for (int unavailable_count = 0;;) {
       ApiResult<json> reply =
-          co_await client_.RequestJson("POST", "/v1/chat/completions", body, key);
+          co_await client_.RequestJson("POST", "/v1/chat/completions", body, key, source);
       if (reply || (reply.error().status != 429 && reply.error().status != 503)) co_return reply;
       if (reply.error().code == "unavailable" && ++unavailable_count > kMaxUnavailableRetryCount)
         co_return reply;
@@ -169,9 +172,9 @@ class ReviewRun {
   }
 
   // `step` cannot wait, so it is replayed with one more answer each time, until it requests none.
-  // Returns its result with "response_ids" and "is_truncated". A failure that is not the step's own
-  // also ends the run.
-  Awaitable<Result<json>> RunStep(const Step& step) {
+  // Returns its result with "response_ids" and "is_truncated". A failure that is neither the step's
+  // own nor the deletion of its file also ends the run.
+  Awaitable<Result<json>> RunStep(const Step& step, const ReviewStep& source) {
     std::vector<Result<ModelAnswer>> answers;
     json details = {{"response_ids", json::array()}};
     while (true) {
@@ -188,7 +191,7 @@ class ReviewRun {
         if (result) result->update(details);
         co_return result;
       }
-      const ApiResult<json> reply = co_await RequestCompletion(std::move(pending_request));
+      const ApiResult<json> reply = co_await RequestCompletion(std::move(pending_request), source);
       if (reply) {
         const json& choice = reply->at("choices").at(0);
         answers.emplace_back()->AppendChoice(choice);
@@ -197,15 +200,21 @@ class ReviewRun {
       } else if (reply.error().status == 413 || reply.error().code == "context_length_exceeded") {
         answers.emplace_back(MakeError(ErrorCode::kLimitExceeded, "{}", reply.error().message));
       } else {
+        if (reply.error().status == 404 && source.file) {
+          const Result<FileInfo> file = co_await RunOnLibrary(
+              context_, [&](Library&) { return store_.FindDocumentFile(source.file->id); });
+          if (!file && file.error().code == ErrorCode::kNotFound)
+            co_return std::unexpected(file.error());
+        }
         RecordFailure(reply.error());
         co_return result;
       }
     }
   }
 
-  Awaitable<Result<std::string>> ReadDocumentText(const ReviewDocument& document) {
-    co_return co_await RunOnLibrary(context_,
-                                    [&](Library&) { return store_.ReadDocumentText(document); });
+  Awaitable<Result<ReviewDocumentText>> ReadDocumentText(const ReviewDocument& document) {
+    co_return co_await RunOnLibrary(
+        context_, [&](Library&) { return ReadReviewDocument(context_, store_, document); });
   }
 
   // The cells of a row start together, so that one prefill serves them all.
@@ -216,7 +225,7 @@ class ReviewRun {
       if (!results_.contains(FormatCellId(document, column))) columns.push_back(&column);
     }
     if (columns.empty()) co_return;
-    const Result<std::string> text = co_await ReadDocumentText(document);
+    const Result<ReviewDocumentText> text = co_await ReadDocumentText(document);
     if (!text && text.error().code != ErrorCode::kNotFound &&
         text.error().code != ErrorCode::kUnsupported)
       RecordFailure(text.error());
@@ -226,13 +235,14 @@ class ReviewRun {
     co_await RunTasks(columns.size(), kMaxOpenStepCount, fill_cell);
   }
 
-  Awaitable<void> FillCell(const ReviewDocument& document, const Result<std::string>& text,
+  Awaitable<void> FillCell(const ReviewDocument& document, const Result<ReviewDocumentText>& text,
                            const ReviewColumn& column) {
     const Step read_cell = [&](const AnswerGenerator& generate_answer) -> Result<json> {
       if (!text) return std::unexpected(text.error());
-      return ReadCell(column, {document.name, *text, document.file_id}, generate_answer);
+      return ReadCell(column, {document.name, text->text, document.file_id}, generate_answer);
     };
-    const Result<json> result = co_await RunStep(read_cell);
+    const ReviewStep source{text ? text->file : std::nullopt};
+    const Result<json> result = co_await RunStep(read_cell, source);
     if (!status_) co_return;
     json cell = result ? *result : json{{"status", "failed"}, {"error", result.error().message}};
     cell.erase("is_truncated");  // ReadCell rejects an incomplete value itself.
@@ -241,14 +251,15 @@ class ReviewRun {
   }
 
   // Adds the result `id`, which is `fields` with the answer to `request` as its "text".
-  Awaitable<void> GenerateText(std::string id, json fields, ModelRequest request) {
+  Awaitable<void> GenerateText(std::string id, json fields, ModelRequest request,
+                               ReviewStep source) {
     if (results_.contains(id)) co_return;
     const Step generate_text = [&](const AnswerGenerator& generate_answer) -> Result<json> {
       SEQSPLIT_ASSIGN_OR_RETURN(const ModelAnswer answer, generate_answer(request));
       fields["text"] = answer.text;
       return fields;
     };
-    Result<json> result = co_await RunStep(generate_text);
+    Result<json> result = co_await RunStep(generate_text, source);
     result ? AddResult(id, *std::move(result)) : RecordFailure(result.error());
   }
 
@@ -257,14 +268,16 @@ class ReviewRun {
     if (results_.contains(FormatNoteId(0, index))) co_return;
     const ReviewDocument& document = review_.documents.at(review_.sections[index].document_index);
     if (current_document_ != &document) {
-      Result<std::string> text = co_await ReadDocumentText(document);
+      Result<ReviewDocumentText> text = co_await ReadDocumentText(document);
       if (!text) co_return RecordFailure(text.error());
       current_document_ = &document;
       current_text_ = *std::move(text);
     }
     json fields = {{"type", "section"}, {"label", FormatSectionLabel(review_, index)}};
-    ModelRequest request = BuildSectionRequest(review_, index, current_text_);
-    co_await GenerateText(FormatNoteId(0, index), std::move(fields), std::move(request));
+    ModelRequest request = BuildSectionRequest(review_, index, current_text_.text);
+    ReviewStep source{current_text_.file};
+    co_await GenerateText(FormatNoteId(0, index), std::move(fields), std::move(request),
+                          std::move(source));
   }
 
   Awaitable<void> AnswerBySections() {
@@ -282,7 +295,7 @@ class ReviewRun {
             is_final ? json{{"type", "answer"}, {"method", DescribeMethod(review_, results_)}}
                      : json{{"type", "merge"}};
         return GenerateText(is_final ? kAnswerResultId : FormatNoteId(level + 1, index), fields,
-                            BuildMergeRequest(review_, groups[index], is_final));
+                            BuildMergeRequest(review_, groups[index], is_final), {});
       };
       note_count = groups.size();
       co_await RunTasks(note_count, open_document_count_, merge_group);
@@ -299,13 +312,27 @@ class ReviewRun {
   ReviewResults unstored_results_;
   std::string events_;  // Not sent yet.
   const ReviewDocument* current_document_ = nullptr;
-  std::string current_text_;
+  ReviewDocumentText current_text_;
   ApiStatus status_;
   bool has_all_results_ = false;
   bool is_finished_ = false;  // The results are stored too.
 };
 
 }  // namespace
+
+Result<ReviewDocumentText> ReadReviewDocument(const RequestContext& context,
+                                              const ReviewStore& store,
+                                              const ReviewDocument& document) {
+  if (document.file_id.empty()) return ReviewDocumentText{document.text};
+  SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file, store.FindDocumentFile(document.file_id));
+  if (file.text_byte_count == 0) {
+    return MakeError(ErrorCode::kUnsupported, "The file '{}' has no text. {}", file.id,
+                     file.error_message);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(FileText text,
+                            ReadFileText(context, *context.services.settings.library, file));
+  return ReviewDocumentText{std::move(text.text), std::move(file)};
+}
 
 RouteResult RunReview(RequestContext& context, const ReviewStore& store, const Review& review,
                       ReviewResults results, bool is_streamed) {

@@ -5,6 +5,16 @@
 
 namespace seqsplit {
 
+struct ReviewDocumentText {
+  std::string text;
+  std::optional<FileInfo> file;  // Set for a stored file.
+};
+
+// Fails with kUnsupported if the document's file has no text. Blocks.
+Result<ReviewDocumentText> ReadReviewDocument(const RequestContext& context,
+                                              const ReviewStore& store,
+                                              const ReviewDocument& document);
+
 // Makes the results that `results` lacks, stores them, and returns the completed review. With
 // `is_streamed`, it sends each result as an event.
 //

@@ -14,8 +14,8 @@ struct AdminChange {
 
 using ChangeParser = std::function<ApiResult<AdminChange>(const RequestContext&)>;
 
-// Applies `change` as an ordered change, if the caller still has `access` then.
-RouteResult ApplyOrderedChange(RequestContext& context, const AdminChange& change, Access access);
+// Applies `change` as an ordered change, if the caller still has access then.
+RouteResult ApplyOrderedChange(RequestContext& context, const AdminChange& change);
 
 // Returns a route that passes the parsed request to ApplyOrderedChange.
 Route BuildChangeRoute(const std::string& method, const std::string& path_pattern,

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "api/requests/generation_request.h"
 #include "api/routes/admin_change.h"
@@ -17,27 +16,20 @@ using nlohmann::json;
 constexpr size_t kMaxNameBytes = 200;
 
 // Every change is ordered, so it precedes its key's revocation or fails.
-ClientCall BuildAuthorizedCall(const Principal& caller, Access access, ChangeBuilder build_change) {
+ClientCall BuildAuthorizedCall(const RequestContext& context, ChangeBuilder build_change) {
   return ChangeRegistryCall{
-      caller.registry_key,
-      [caller, access, build_change = std::move(build_change)](
-          const RegistryReader& read_registry) -> Result<RegistryChange> {
-        SEQSPLIT_RETURN_IF_ERROR(CheckCredential(read_registry, caller));
-        const RegistryEntries entries = read_registry(caller.registry_key);
-        const auto key =
-            ParseApiKeyEntry(caller.registry_key, entries.empty() ? "" : entries[0].second);
-        if (access == Access::kAdmin && (!key || key->role != Role::kAdmin)) {
-          return MakeError(ErrorCode::kPermissionDenied, "This route needs an admin key.");
-        }
+      .build_change = [build_change = std::move(build_change)](
+                          const RegistryReader& read_registry) -> Result<RegistryChange> {
         SEQSPLIT_ASSIGN_OR_RETURN(RegistryChange change, build_change(read_registry));
         change.is_ordered = true;
         return change;
-      }};
+      },
+      .check_access = context.access->BuildChangeCheck()};
 }
 
-RouteResult ApplyChange(const ChangeParser& parse_change, Access access, RequestContext& context) {
+RouteResult ApplyChange(const ChangeParser& parse_change, RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const AdminChange change, parse_change(context));
-  co_return co_await ApplyOrderedChange(context, change, access);
+  co_return co_await ApplyOrderedChange(context, change);
 }
 
 Awaitable<ApiResult<std::vector<Person>>> ReadPeople(const RequestContext& context) {
@@ -237,8 +229,8 @@ ApiResult<AdminChange> ParseNodeChange(const AdminRoute& route, const RequestCon
 
 }  // namespace
 
-RouteResult ApplyOrderedChange(RequestContext& context, const AdminChange& change, Access access) {
-  const ClientCall call = BuildAuthorizedCall(context.principal, access, change.build_change);
+RouteResult ApplyOrderedChange(RequestContext& context, const AdminChange& change) {
+  const ClientCall call = BuildAuthorizedCall(context, change.build_change);
   ApiResult<ChangeApplied> applied =
       co_await CallCluster<ChangeApplied>(context.services.cluster, call);
   if (applied) co_return BuildChangeResponse(*applied, change.format_reply(*applied));
@@ -253,7 +245,7 @@ json FormatChangedKey(const ChangeApplied& applied) {
 
 Route BuildChangeRoute(const std::string& method, const std::string& path_pattern,
                        const ChangeParser& parse_change, Access access) {
-  return {method, path_pattern, access, std::bind_front(ApplyChange, parse_change, access)};
+  return {method, path_pattern, access, std::bind_front(ApplyChange, parse_change)};
 }
 
 std::vector<Route> BuildAdminRoutes(const std::vector<AdminRoute>& node_routes) {

@@ -69,8 +69,7 @@ RouteResult SetConfiguration(RequestContext& context) {
   for (AccountState& state : absent) state.needs_suspension = false;
   const AdminChange change = BuildConfigurationChange(
       FormatDirectoryConfiguration(configuration).dump(), FormatWithoutPassword(configuration));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(HttpResponse response,
-                               co_await ApplyOrderedChange(context, change, Access::kAdmin));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(HttpResponse response, co_await ApplyOrderedChange(context, change));
   const ApiStatus status = co_await ApplyAccountChanges(context.services, absent);
   if (!status) co_return std::unexpected(status.error());
   co_return response;
@@ -133,7 +132,7 @@ RouteResult LinkPerson(RequestContext& context) {
                                                      rotation);
                            },
                            FormatChangedKey};
-  co_return co_await ApplyOrderedChange(context, change, Access::kAdmin);
+  co_return co_await ApplyOrderedChange(context, change);
 }
 
 }  // namespace

@@ -74,6 +74,20 @@ std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index
   return fmt::format("{}\n{}", idempotency_key, choice_index);
 }
 
+// Returns the idempotency key of the request's record. A matter's records have one owner, so their
+// keys also name the author. Only the steps of a review are shared among the members.
+Awaitable<ApiResult<std::string>> SelectRecordKey(const RequestContext& context) {
+  const Principal& author = context.principal;
+  const std::string key = context.GetRequest().GetHeader("idempotency-key");
+  if (key.empty() || author.matter_id.empty() || context.review_step) co_return key;
+  // Release 0.3.0 stored the client's key as it is.
+  const ApiResult<RecordRead> record = co_await context.ReadRecord("", key);
+  if (!record && record.error().status != 404) co_return std::unexpected(record.error());
+  if (record && DecodeRecordMetadata(record->header->api_metadata()).author_id == author.id)
+    co_return key;
+  co_return fmt::format("\n{}\n{}", author.id, key);
+}
+
 // A log probability stays in memory until the reply has been sent. Most answers end long
 // before their token limit, so a limit that allows too many is lowered instead of refused.
 Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<GenerateCall> choices) {
@@ -114,12 +128,13 @@ Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<Generate
 RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
                            AnswerFormat& format) {
   const ApiServices& services = context.services;
-  const std::string idempotency_key = context.GetRequest().GetHeader("idempotency-key");
-  if (!IsValidIdempotencyKey(idempotency_key)) {
+  if (!IsValidIdempotencyKey(context.GetRequest().GetHeader("idempotency-key"))) {
     co_return MakeApiError(
         400, "invalid_value",
         fmt::format("Idempotency-Key must be at most {} bytes of UTF-8.", kMaxIdempotencyKeyBytes));
   }
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string idempotency_key,
+                               co_await SelectRecordKey(context));
   const bool is_streamed = request.is_streamed;
   if (!idempotency_key.empty() && !context.request_identity.has_seed) {
     request.sampling.set_seed(
@@ -172,7 +187,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
       *call.header.mutable_weight_agreement() = *std::move(agreement);
     }
     call.header.set_principal(context.principal.GetRecordOwner());
-    const std::set<std::string> tags(context.context_tags.begin(), context.context_tags.end());
+    const std::vector<std::string> tags = context.access->ListContextTags();
     call.header.mutable_context_tags()->Assign(tags.begin(), tags.end());
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
@@ -249,7 +264,8 @@ Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
                                                  ApiError not_found_error) {
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
   if (key.empty() || !IsValidIdempotencyKey(key)) co_return std::unexpected(not_found_error);
-  const ApiResult<RecordRead> record = co_await context.ReadRecord("", key);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string record_key, co_await SelectRecordKey(context));
+  const ApiResult<RecordRead> record = co_await context.ReadRecord("", record_key);
   if (!record)
     co_return std::unexpected(record.error().status == 404 ? not_found_error : record.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
@@ -336,6 +352,9 @@ RouteResult CreateResponse(RequestContext& context) {
     if (!status) co_return std::unexpected(status.error());
   }
   if (file_search) {
+    // The keys of earlier turns are those of the client's messages, without the excerpts.
+    if (!request.metadata.earlier_turns)
+      request.metadata.earlier_turns = LinkEarlierTurns(request.messages, /*previous=*/nullptr);
     const ApiStatus status = co_await RunFileSearchTool(context, *file_search, request);
     if (!status) co_return std::unexpected(status.error());
   }

@@ -103,7 +103,7 @@ ApiResult<PrefillCall> PreparePrefix(const RequestContext& context, const Prompt
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
   return PrefillCall{tokens, context.principal.GetRecordOwner(), context.principal.GetCacheScope(),
                      ListCertainDocumentRanges(services.tokenizer, tokens, messages),
-                     context.context_tags};
+                     context.access->ListContextTags()};
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {
@@ -132,13 +132,14 @@ RouteResult PrefillPrompt(RequestContext& context) {
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster, call);
-  RevocationMonitor revocation_monitor(context.services.cluster, context.principal);
+  RevocationMonitor revocation_monitor(context.services.cluster, *context.access);
+  context.has_own_monitor = true;
   Clock::time_point comment_time = Clock::now() + kKeepAliveInterval;
   while (true) {
     std::optional<ClientEvent> event =
         co_await pending.WaitForEvent(revocation_monitor.GetNextCheckTime());
-    if (const ApiStatus status = co_await revocation_monitor.CheckKey(); !status)
-      event = CallFailed{{ErrorCode::kUnauthenticated, status.error().message}};
+    if (const Status status = co_await revocation_monitor.CheckKey(); !status)
+      event = CallFailed{status.error()};
     if (!event && Clock::now() < comment_time) continue;
     comment_time = Clock::now() + kKeepAliveInterval;
     const bool is_final = event && IsFinalEvent(*event);

@@ -90,8 +90,10 @@ class LaterTurnSearch {
 
 Awaitable<ApiResult<ChangeApplied>> DeleteById(const RequestContext& context,
                                                const std::string& response_id) {
-  return context.RunCall<ChangeApplied, DeleteCall>(response_id, context.principal.GetRecordOwner(),
-                                                    context.principal.registry_key);
+  return CallCluster<ChangeApplied>(context.services.cluster,
+                                    DeleteCall{.response_id = response_id,
+                                               .principal = context.principal.GetRecordOwner(),
+                                               .check_access = context.access->BuildChangeCheck()});
 }
 
 }  // namespace

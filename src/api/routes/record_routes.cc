@@ -35,10 +35,11 @@ ApiResult<HttpResponse> BuildRecordResponse(const RequestContext& context,
 Awaitable<ApiResult<RecordRead>> CancelGeneration(RequestContext& context) {
   const ApiStatus access_status = co_await context.CheckRecordAccess();
   if (!access_status) co_return std::unexpected(access_status.error());
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(
-      RecordRead record,
-      (co_await context.RunCall<RecordRead, CancelCall>(
-          context.id, context.principal.GetRecordOwner(), context.principal.registry_key)));
+  const CancelCall call{.response_id = context.id,
+                        .principal = context.principal.GetRecordOwner(),
+                        .check_access = context.access->BuildChangeCheck()};
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(RecordRead record,
+                               (co_await context.RunCall<RecordRead, CancelCall>(call)));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
                                                            *record.header, record.tokens.size()));
   co_return record;
@@ -82,9 +83,9 @@ RouteResult DeleteInReadableScopes(RequestContext& context, bool includes_progra
   ApiResult<ChangeApplied> change;
   for (const int rotation : rotations) {
     const DeleteCall call{.principal = caller.GetRecordOwner(),
-                          .authorizing_key = caller.registry_key,
                           .conversation = FormatScopedConversation({context.id, rotation}),
-                          .includes_program_conversations = includes_program_conversations};
+                          .includes_program_conversations = includes_program_conversations,
+                          .check_access = context.access->BuildChangeCheck()};
     change = co_await context.RunCall<ChangeApplied, DeleteCall>(call);
     if (!change) co_return std::unexpected(change.error());
   }

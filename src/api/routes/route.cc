@@ -152,6 +152,8 @@ Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecord(std::string response
       response_id, principal.GetRecordOwner(), idempotency_key);
   if (record && !principal.CanReadRecord(record->header->api_metadata()))
     co_return std::unexpected(MakeNotFoundError(response_id));
+  if (record && !principal.matter_id.empty() && !response_id.empty())
+    access->AddRead({"record.read", principal.matter_id, response_id});
   co_return record;
 }
 

@@ -16,7 +16,7 @@
 #include "api/http/rate_limiter.h"
 #include "api/http/shared_quota.h"
 #include "api/http/worker_pool.h"
-#include "api/people/api_key.h"
+#include "api/people/request_access.h"
 #include "api/requests/conversation_times.h"
 #include "api/requests/idempotency.h"
 #include "api/requests/request_fields.h"
@@ -99,6 +99,11 @@ struct ServiceTier {
   std::chrono::milliseconds flex_timeout{0};
 };
 
+// A request that a review's run sends; see InternalClient.
+struct ReviewStep {
+  std::optional<FileInfo> file;  // The stored file whose text, or a part of it, the prompt has.
+};
+
 // An authenticated request whose body has been read.
 struct RequestContext {
   ApiServices& services;
@@ -119,7 +124,12 @@ struct RequestContext {
   std::shared_ptr<int> open_request_token;  // Lasts until the reply has been sent.
   std::string warnings;
   RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
-  std::vector<std::string> context_tags;  // As in ResponseHeader.
+  std::optional<ReviewStep> review_step;
+  std::shared_ptr<RequestAccess> access;  // Null on a public route.
+  // Set once the handler runs a RevocationMonitor, to end its stream with an error event.
+  bool has_own_monitor = false;
+  bool logs_reads_at_once = false;         // Otherwise they are logged when the reply starts.
+  std::set<std::string> prompt_owner_ids;  // See AddPromptOwner.
 
   const HttpRequest& GetRequest() const { return exchange.GetRequest(); }
 

@@ -12,6 +12,7 @@
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
+#include "api/reviews/internal_client.h"
 #include "api/reviews/review_routes.h"
 #include "api/search/search_routes.h"
 #include "selection/text_pattern.h"
@@ -25,6 +26,10 @@ constexpr size_t kMaxIdBytes = 256;
 // Its ID is a percent-encoded metadata value, which only the header's limit bounds.
 constexpr std::string_view kConversationPattern = "/v1/records/conversations/{id}";
 constexpr std::string_view kModelPattern = "/v1/models/{id}";  // A model's name has slashes.
+
+std::unexpected<ApiError> MakeClientLeftError() {
+  return MakeApiError(kClientLeftStatus, "client_left", "");
+}
 
 // Returns the segment of `path` that matches "{id}" in `pattern`, which is empty if there is none.
 std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_view path) {
@@ -115,16 +120,27 @@ Awaitable<ApiResult<Principal>> AuthorizeHeader(const Route& route, const Reques
 RouteResult RunHandler(const Route& route, RequestContext& context) {
   try {
     if (route.access == Access::kUser) {
-      const ApiStatus status = co_await ApplyMatterHeader(context);
+      const ApiStatus status = co_await OpenNamedMatters(context);
       if (!status) co_return std::unexpected(status.error());
     }
     co_return co_await route.handler(context);
   } catch (const boost::system::system_error&) {
-    co_return MakeApiError(kClientLeftStatus, "client_left", "");
+    co_return MakeClientLeftError();
   } catch (const std::exception& exception) {
     // The message of a JSON exception can quote a document, so only the type is logged.
     spdlog::error("{} {} threw {}", route.method, route.path_pattern, typeid(exception).name());
     co_return MakeError(ErrorCode::kInternal, "The request failed with an internal error.");
+  }
+}
+
+// Each step of a change has its own check, and can itself remove the caller's access. So this does
+// not return once a change has started.
+Awaitable<Error> WaitForLossOfAccess(const RequestContext& context) {
+  if (!context.access) co_await WaitForDelay(std::chrono::steady_clock::duration::max());
+  RevocationMonitor monitor(context.services.cluster, *context.access);
+  while (true) {
+    const Error error = co_await monitor.WaitForRevocation();
+    if (!context.has_own_monitor && !context.access->HasStartedChange()) co_return error;
   }
 }
 
@@ -205,11 +221,11 @@ Awaitable<bool> TrySendResponse(HttpExchange& exchange, HttpResponse response) {
 Awaitable<void> SendResponse(const RequestContext& context, HttpResponse response) {
   using namespace boost::asio::experimental::awaitable_operators;
   constexpr size_t kMaxUnmonitoredBytes = 64 << 10;
-  if (context.principal.id.empty() || response.body.size() <= kMaxUnmonitoredBytes) {
+  if (!context.access || response.body.size() <= kMaxUnmonitoredBytes) {
     co_await context.exchange.SendResponse(std::move(response));
     co_return;
   }
-  RevocationMonitor monitor(context.services.cluster, context.principal);
+  RevocationMonitor monitor(context.services.cluster, *context.access);
   const auto outcome = co_await (TrySendResponse(context.exchange, std::move(response)) ||
                                  monitor.WaitForRevocation());
   if (outcome.index() != 0 || !std::get<0>(outcome))
@@ -242,9 +258,12 @@ Router::Router(ApiServices& services)
       rate_limiter_(services.settings.limits) {}
 
 Awaitable<void> Router::HandleExchange(HttpExchange& exchange, std::string client_address,
-                                       std::atomic<bool>& is_authenticated) {
-  RequestContext context{
-      .services = services_, .exchange = exchange, .client_address = std::move(client_address)};
+                                       std::atomic<bool>& is_authenticated,
+                                       std::optional<ReviewStep> review_step) {
+  RequestContext context{.services = services_,
+                         .exchange = exchange,
+                         .client_address = std::move(client_address),
+                         .review_step = std::move(review_step)};
   co_await AddCorsHeaders(context);
   const ApiResult<const Route*> route = FindRoute(context);
   ApiResult<HttpResponse> result;
@@ -315,15 +334,27 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
     SEQSPLIT_ASSIGN_OR_CO_RETURN(
         context.principal,
         co_await AuthorizeRequest(route, context, /*requires_confirmation=*/true));
+    context.access =
+        std::make_shared<RequestAccess>(context.principal, route.access == Access::kAdmin,
+                                        context.exchange.CreateDisconnectProbe());
   }
+  // A node that was paused finds requests that their clients have long repeated or reverted.
+  if (route.method != "GET" && context.exchange.CreateDisconnectProbe()())
+    co_return MakeClientLeftError();
 
   RequestAudit audit(route, context);
   co_await audit.LogStart();
-  auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect());
-  if (outcome.index() != 0) outcome.emplace<0>(MakeApiError(kClientLeftStatus, "client_left", ""));
-  const ApiStatus audit_status = co_await audit.LogResult(std::get<0>(outcome));
+  auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect() ||
+                           WaitForLossOfAccess(context));
+  if (context.access) context.access->MarkAsEnded();
+  ApiResult<HttpResponse> result = MakeClientLeftError();
+  if (outcome.index() == 0) result = std::get<0>(std::move(outcome));
+  // After an interrupted stream, only the end of the connection can report the failure.
+  if (outcome.index() == 2 && context.exchange.GetSentStatus() == 0)
+    result = std::unexpected(std::get<2>(outcome));
+  const ApiStatus audit_status = co_await audit.LogResult(result);
   if (!audit_status) co_return std::unexpected(audit_status.error());
-  co_return std::get<0>(std::move(outcome));
+  co_return result;
 }
 
 }  // namespace seqsplit

@@ -18,7 +18,8 @@ class Router {
   // Sends a response unless the client leaves first. Throws if the connection fails. Sets
   // `is_authenticated` once the request has shown a valid key.
   Awaitable<void> HandleExchange(HttpExchange& exchange, std::string client_address,
-                                 std::atomic<bool>& is_authenticated);
+                                 std::atomic<bool>& is_authenticated,
+                                 std::optional<ReviewStep> review_step = std::nullopt);
 
  private:
   // Returns the route, and stores the value of its "{id}" in `context`.

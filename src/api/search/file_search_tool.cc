@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim_all.hpp>
 #include <ranges>
 
+#include "api/library/library_access.h"
 #include "search/search_terms.h"
 #include "selection/message_parts.h"
 #include "tokenizer/utf8.h"
@@ -149,13 +150,7 @@ Awaitable<ApiStatus> RunFileSearchTool(RequestContext& context, FileSearchTool t
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const SearchResult result, co_await RunSearch(context, tool.search));
   if (!result.IsComplete()) context.AddWarning("file_search has not searched all files.");
 
-  // Only a prompt whose files are all in one matter shares that matter's contexts.
-  if (Principal& principal = context.principal; principal.matter_id.empty()) {
-    const std::string& matter_id = tool.search.query.matter_ids.front();
-    const bool has_one_matter = std::ranges::all_of(
-        context.context_tags, [&](const std::string& tag) { return tag.starts_with(matter_id); });
-    principal.context_matter_id = has_one_matter ? matter_id : "";
-  }
+  for (const SearchHit& hit : result.hits) AddPromptOwner(context, hit.file->owner_id);
   const bool has_document = std::ranges::any_of(request.messages, [](const ChatMessage& message) {
     return message.content.size() >= kMinDocumentByteCount && message.role == "user";
   });

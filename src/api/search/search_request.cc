@@ -79,7 +79,7 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
     for (const std::string& id : matter_ids)
       SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, id, MatterRole::kRead));
     // A search of all matters must not extend the retention of each.
-    if (matter_ids.size() == 1) SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(matter_ids[0]));
+    for (const std::string& id : matter_ids) SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(id));
     if (matter_ids.empty()) {
       SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
       for (const Matter& matter : matters) matter_ids.push_back(matter.id);
@@ -98,10 +98,10 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
     std::set<std::string> checked_ids;
     for (const SearchHit& hit : result.hits) {
       if (checked_ids.insert(hit.file->owner_id).second)
-        SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, hit.file->owner_id, MatterRole::kRead));
-      std::ranges::move(ListContextTags(*hit.file), std::back_inserter(context.context_tags));
+        SEQSPLIT_RETURN_IF_ERROR(
+            OpenMatter(context, library, hit.file->owner_id, MatterRole::kRead));
+      context.access->AddFile(*hit.file);
     }
-    context.principal.file_matter_ids.merge(checked_ids);
     return result;
   };
   co_return co_await RunOnLibrary(context, search_matters);

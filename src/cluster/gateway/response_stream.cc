@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "cluster/library_keys.h"
 
 namespace seqsplit {
 
@@ -113,6 +114,8 @@ void ResponseStream::HandleTick() {
   // A request without a record gets no RecordFailed, and can outlive its client.
   if (std::holds_alternative<Admitting>(state_) &&
       context_.is_deleted(response_id_, negotiation_->GetPrincipal())) {
+    if (IsMatterPrincipal(negotiation_->GetPrincipal()))
+      return EndStream(CallFailed{{ErrorCode::kNotFound, "The matter has been deleted."}});
     return EndStream(CallFailed{{ErrorCode::kUnauthenticated, "The API key's person was purged."}});
   }
   if (const std::optional<CallFailed> refusal = FindCommitRefusal()) {

@@ -148,7 +148,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/false);
                  },
                  [&](const CancelCall& call) -> Outcome {
-                   if (const Status status = CheckKey(call.authorizing_key); !status) {
+                   if (const Status status = CheckCaller(pending.call); !status) {
                      return MakeFailure(status.error());
                    }
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/true);
@@ -157,19 +157,18 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  [&](const StoreBlobCall& call) { return PollBlobWrite(pending, call); },
                  [&](ListRecordsCall& call) { return PollList(pending, call); },
                  [&](const WriteRegistryCall& call) {
-                   return StartChange(pending, "", [this, &call] {
+                   return StartChange(pending, [this, &call] {
                      return PrepareRegistryChange(context_, {.writes = {call}});
                    });
                  },
                  [&](const ChangeRegistryCall& call) {
-                   return StartChange(
-                       pending, call.authorizing_key, [this, &call]() -> Result<PreparedChange> {
-                         const RegistryReader read_registry =
-                             std::bind_front(&Catalog::ListRegistry, &context_.catalog);
-                         SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change,
-                                                   call.build_change(read_registry));
-                         return PrepareRegistryChange(context_, change);
-                       });
+                   return StartChange(pending, [this, &call]() -> Result<PreparedChange> {
+                     const RegistryReader read_registry =
+                         std::bind_front(&Catalog::ListRegistry, &context_.catalog);
+                     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change,
+                                               call.build_change(read_registry));
+                     return PrepareRegistryChange(context_, change);
+                   });
                  },
                  [&](const ReadRegistryCall& call) -> Outcome {
                    return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
@@ -236,7 +235,7 @@ RecordCalls::Outcome RecordCalls::PollBlobWrite(PendingCall& pending, const Stor
 
 RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteCall& call) {
   if (call.conversation) {
-    return StartChange(pending, call.authorizing_key, [this, &call] {
+    return StartChange(pending, [this, &call] {
       return PreparedChange{.entries = BuildConversationMarkers(context_, call)};
     });
   }
@@ -244,9 +243,9 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
   const std::optional<Result<FoundRecord>> found = pending.lookup->Poll();
   if (!found) return std::nullopt;
   if (context_.catalog.IsDeleted(call.response_id)) {
-    return StartChange(
-        pending, call.authorizing_key,
-        [error = found->error()]() -> Result<PreparedChange> { return std::unexpected(error); });
+    return StartChange(pending, [error = found->error()]() -> Result<PreparedChange> {
+      return std::unexpected(error);
+    });
   }
   if (!*found) return MakeFailure(found->error());
   if ((*found)->longest_copy.metadata().principal() != call.principal) {
@@ -254,17 +253,16 @@ RecordCalls::Outcome RecordCalls::PollDelete(PendingCall& pending, const DeleteC
   }
   wire::ResponseHeader header;
   header.ParseFromString((*found)->longest_copy.header());
-  return StartChange(
-      pending, call.authorizing_key,
-      [this, record = (*found)->longest_copy.metadata(), erasure = BuildContextErasure(header)] {
-        PreparedChange change;
-        *change.entries.Add() = context_.catalog.BuildErasureEntry(erasure, context_.core.unix_ms);
-        *change.entries.Add() =
-            context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
-        if (record.requires_key_decision() && !IsSuperseded(record))
-          *change.entries.Add() = BuildKeyDeletionMarker(context_, record);
-        return change;
-      });
+  return StartChange(pending, [this, record = (*found)->longest_copy.metadata(),
+                               erasure = BuildContextErasure(header)] {
+    PreparedChange change;
+    *change.entries.Add() = context_.catalog.BuildErasureEntry(erasure, context_.core.unix_ms);
+    *change.entries.Add() =
+        context_.catalog.BuildMarker(wire::CatalogEntry::DELETION, record, std::nullopt);
+    if (record.requires_key_decision() && !IsSuperseded(record))
+      *change.entries.Add() = BuildKeyDeletionMarker(context_, record);
+    return change;
+  });
 }
 
 // A record whose resolution fails stays in the page, because a client can have received it.
@@ -321,23 +319,31 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, ListRecordsCall
   return listed;
 }
 
-RecordCalls::Outcome RecordCalls::StartChange(PendingCall& pending, std::string authorizing_key,
+RecordCalls::Outcome RecordCalls::StartChange(PendingCall& pending,
                                               CatalogChange::Builder build_change) {
   pending.queue_entry.reset();
   pending.change.emplace(services_,
-                         [this, key = std::move(authorizing_key),
+                         [this, &call = pending.call,
                           build_change = std::move(build_change)]() -> Result<PreparedChange> {
-                           SEQSPLIT_RETURN_IF_ERROR(CheckKey(key));
+                           SEQSPLIT_RETURN_IF_ERROR(CheckCaller(call));
                            return build_change();
                          });
   return std::nullopt;
 }
 
-Status RecordCalls::CheckKey(const std::string& authorizing_key) const {
-  const wire::CatalogEntry* entry =
-      context_.catalog.Find(wire::CatalogEntry::REGISTRY, authorizing_key);
-  if (authorizing_key.empty() || (entry != nullptr && !entry->is_tombstone())) return {};
-  return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
+Status RecordCalls::CheckCaller(const ClientCall& call) const {
+  const auto check_call = [this](const auto& typed_call) -> Status {
+    if constexpr (requires { typed_call.authorizing_key; }) {
+      const wire::CatalogEntry* entry =
+          context_.catalog.Find(wire::CatalogEntry::REGISTRY, typed_call.authorizing_key);
+      if (!typed_call.authorizing_key.empty() && (entry == nullptr || entry->is_tombstone()))
+        return MakeError(ErrorCode::kUnauthenticated, "The API key is unknown or was revoked.");
+      if (typed_call.check_access)
+        return typed_call.check_access(std::bind_front(&Catalog::ListRegistry, &context_.catalog));
+    }
+    return {};
+  };
+  return std::visit(check_call, call);
 }
 
 }  // namespace seqsplit

@@ -49,9 +49,8 @@ class RecordCalls {
   Outcome PollList(PendingCall& pending, ListRecordsCall& call);
   // Removes the records that are not their key's response from the page. Returns true when done.
   static bool PollKeyResolutions(PendingCall& pending);
-  Outcome StartChange(PendingCall& pending, std::string authorizing_key,
-                      CatalogChange::Builder build_change);
-  Status CheckKey(const std::string& authorizing_key) const;
+  Outcome StartChange(PendingCall& pending, CatalogChange::Builder build_change);
+  Status CheckCaller(const ClientCall& call) const;
 
   CatalogServices services_;
   ReplicationContext& context_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "api/requests/generation_request.h"
 #include "api/routes/admin_change.h"

@@ -21,7 +21,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr std::chrono::seconds kProgressInterval(2);
 
 std::string FormatTextOnOneLine(const json& object) {
-  return boost::algorithm::trim_fill_copy(RemoveControlCharacters(object.at("text")), " ");
+  return boost::algorithm::trim_fill_copy(object.at("text").get<std::string>(), " ");
 }
 
 std::string FormatPassage(const json& passage, std::span<const PromptDocument> documents) {
@@ -47,7 +47,7 @@ std::string FormatLocations(const json& locations) {
   std::vector<std::string> labels;
   for (const json& location : locations) {
     const std::string origin = location.at("origin");
-    std::string label = RemoveControlCharacters(location.value("file", "the document"));
+    std::string label = location.value("file", "the document");
     if (location.contains("page")) label += ", page " + location["page"].dump();
     if (origin == "comment") label.insert(0, "a comment in ");
     if (origin == "deletion") label.insert(0, "deleted text in ");
@@ -83,12 +83,6 @@ void PrintCitations(const json& citations, bool is_quiet) {
 
 }  // namespace
 
-std::string RemoveControlCharacters(std::string text) {
-  std::erase_if(text,
-                [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; });
-  return text;
-}
-
 void AnswerPrinter::PrintChunk(const json& chunk) {
   if (!first_token_time_) first_token_time_ = Clock::now();
   is_looping_ |= chunk.value("/seqsplit/finish_reason"_json_pointer, "") == "repetition";
@@ -99,11 +93,10 @@ void AnswerPrinter::PrintChunk(const json& chunk) {
     const std::string thinking = choice.at("delta").value("reasoning_content", "");
     const std::string text = choice.at("delta").value("content", "");
     if (!thinking.empty() && !options_.is_quiet) {
-      fmt::print(stderr, "{}{}", std::exchange(is_thinking_, true) ? "" : "Thinking: ",
-                 RemoveControlCharacters(thinking));
+      fmt::print(stderr, "{}{}", std::exchange(is_thinking_, true) ? "" : "Thinking: ", thinking);
     }
     if (!text.empty() && std::exchange(is_thinking_, false)) fmt::print(stderr, "\n\n");
-    fmt::print("{}", RemoveControlCharacters(text));
+    fmt::print("{}", text);
   }
   if (options_.prints_json) fmt::print("{}\n", chunk.dump());
   std::fflush(stdout);

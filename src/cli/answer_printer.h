@@ -25,9 +25,6 @@ struct PromptDocument {
   int first_line_index = 0;  // Of `text` in the message.
 };
 
-// A control character from the model or a document could otherwise drive the terminal.
-std::string RemoveControlCharacters(std::string text);
-
 // Prints an answer to standard output, and everything else about it to standard error.
 class AnswerPrinter {
  public:

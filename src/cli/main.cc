@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "cli/command.h"
+#include "cli/output_filter.h"
 
 namespace {
 
@@ -40,6 +41,8 @@ int main(int argument_count, char** arguments) {
   // Standard output carries only the results of a subcommand.
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(
       "", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
+  // The log keeps the unfiltered stream, for its colors.
+  seqsplit::InstallOutputFilters();
 
   CLI::App parser("One private language model, run across an office's own CPU machines",
                   "seqsplit");

@@ -32,11 +32,11 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
     const json result =
         options.prints_json ? json::object() : event.value("result", json::object());
     const std::string type = result.value("type", "");
-    const std::string text = RemoveControlCharacters(result.value("text", ""));
+    const std::string text = result.value("text", "");
     const std::string response_id = result.value("/response_ids/0"_json_pointer, "");
     if (type == "section" && !options.is_quiet) {
       fmt::print(stderr, "seqsplit: {} of {} read: {} ({})\n{}\n\n", ++read_count, section_count,
-                 RemoveControlCharacters(result.value("label", "")), response_id, text);
+                 result.value("label", ""), response_id, text);
     }
     if (type == "answer") fmt::print("{}\n", text);
     std::fflush(stdout);

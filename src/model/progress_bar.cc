@@ -28,7 +28,8 @@ void ProgressBar::Update(uint64_t finished_count) {
       fmt::format("{} [{:<{}}] {:.0f}/{:.0f} {}{}", label_, std::string(share * kBarWidth, '#'),
                   kBarWidth, finished_count / unit_.size, total_count_ / unit_.size, unit_.name,
                   is_terminal_ ? '\r' : '\n');
-  std::fputs(line.c_str(), stderr);
+  // The stream `stderr` would escape the carriage return.
+  dprintf(STDERR_FILENO, "%s", line.c_str());
 }
 
 }  // namespace seqsplit

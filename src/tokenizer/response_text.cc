@@ -1,6 +1,7 @@
 #include "tokenizer/response_text.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "tokenizer/utf8.h"
@@ -18,7 +19,7 @@ ResponseText::ResponseText(Tokenizer tokenizer, StopConditions conditions)
   std::erase(conditions_.stop_strings, "");
 }
 
-TokenText ResponseText::AppendToken(TokenId token_id) {
+TokenText ResponseText::AppendToken(TokenId token_id, std::string_view marker) {
   if (finish_reason_ != FinishReason::kNone) return {"", finish_reason_};
   const bool can_stop = token_count_ >= conditions_.min_tokens;
   ++token_count_;
@@ -37,6 +38,7 @@ TokenText ResponseText::AppendToken(TokenId token_id) {
   const size_t previous_size = pending_text_.size();
   pending_text_ += ReplaceInvalidUtf8(std::string_view(partial_character_).substr(0, decided_size));
   partial_character_.erase(0, decided_size);
+  if (!marker.empty()) pending_markers_.emplace_back(pending_text_.size(), marker);
 
   size_t text_size = can_stop ? FindStopString(previous_size) : std::string::npos;
   if (text_size != std::string::npos) {
@@ -44,12 +46,22 @@ TokenText ResponseText::AppendToken(TokenId token_id) {
   } else {
     text_size = pending_text_.size() - (is_last ? 0 : MeasurePartialStopString());
   }
-  TokenText result{pending_text_.substr(0, text_size), finish_reason_};
-  pending_text_.erase(0, text_size);
+  TokenText result{ReleaseText(text_size), finish_reason_};
   if (!conditions_.stop_strings.empty()) {
     result.withheld_byte_count = pending_text_.size() + partial_character_.size();
   }
   return result;
+}
+
+std::string ResponseText::ReleaseText(size_t size) {
+  std::string text = pending_text_.substr(0, size);
+  pending_text_.erase(0, size);
+  for (const auto& [offset, marker] : std::views::reverse(pending_markers_)) {
+    if (offset <= size) text.insert(offset, marker);
+  }
+  std::erase_if(pending_markers_, [size](const auto& entry) { return entry.first <= size; });
+  for (auto& [offset, marker] : pending_markers_) offset -= size;
+  return text;
 }
 
 std::string_view ResponseText::GetVisibleBytes(TokenId token_id) const {

@@ -55,13 +55,18 @@ class ResponseText {
  public:
   ResponseText(Tokenizer tokenizer, StopConditions conditions);
 
-  // After a finish reason, further calls return empty text and the same reason.
-  TokenText AppendToken(TokenId token_id);
+  // After a finish reason, further calls return empty text and the same reason. `marker` is
+  // released after the earlier tokens' text, and is no part of the text in which stop strings are
+  // found.
+  TokenText AppendToken(TokenId token_id, std::string_view marker = {});
 
   // Returns the bytes that the token adds to the text.
   std::string_view GetVisibleBytes(TokenId token_id) const;
 
  private:
+  // Removes and returns the first `size` bytes of `pending_text_`, with the markers up to there.
+  std::string ReleaseText(size_t size);
+
   // Records the token, and returns whether the tokens now end with a loop.
   bool DetectLoop(TokenId token_id);
 
@@ -78,6 +83,7 @@ class ResponseText {
   FinishReason finish_reason_ = FinishReason::kNone;
   std::string partial_character_;
   std::string pending_text_;
+  std::vector<std::pair<size_t, std::string>> pending_markers_;  // By offset in `pending_text_`.
   std::vector<TokenId> token_ids_;
   // Element i counts the latest consecutive tokens that equal the token i + 1 positions earlier.
   std::vector<int> match_counts_;

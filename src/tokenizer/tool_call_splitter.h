@@ -29,6 +29,11 @@ class ToolCallSplitter {
   // Returns whether the text has the opening of a call.
   bool HasStartedCall() const { return phase_ == Phase::kName || phase_ == Phase::kArguments; }
 
+  // Returns whether the text after the last listed call leads to another one.
+  bool HasUnlistedCall() const {
+    return phase_ == Phase::kName && (calls_.empty() || !syntax_.end.starts_with(pending_text_));
+  }
+
  private:
   enum class Phase : uint8_t { kStart, kTextBeforeCalls, kOnlyText, kName, kArguments };
 

@@ -66,11 +66,11 @@ void Answer::AppendToken(wire::Token token) {
   FreeTopLogprobs(token);
   top_logprob_offsets_.push_back(top_logprobs_.size());
   tokens_.push_back(std::move(token));
-  TokenText token_text = response_text_.AppendToken(token_id);
   const std::string_view bytes = tokenizer_.GetTokenBytes(token_id);
   const bool is_hidden =
       tokenizer_.IsControlToken(token_id) && response_text_.GetVisibleBytes(token_id).empty();
-  if (is_hidden && splitter_.IsMarkerToken(bytes)) token_text.text += bytes;
+  const TokenText token_text = response_text_.AppendToken(
+      token_id, is_hidden && splitter_.IsMarkerToken(bytes) ? bytes : "");
   const bool is_last = token_text.finish_reason != FinishReason::kNone;
   const SplitText split = splitter_.AppendText(token_text.text, is_last);
   const std::string text = call_splitter_.AppendText(split.answer, is_last);
@@ -109,7 +109,7 @@ void Answer::AppendCharacterOffset(std::string_view token_bytes) {
 // The grammar has accepted the text, so a whole value is valid. A number may have lost digits.
 bool Answer::HasIncompleteStructure() const {
   if (call_splitter_.HasStartedCall()) {
-    return GetToolCalls().empty() || !HasValidArguments(GetToolCalls().back());
+    return call_splitter_.HasUnlistedCall() || !HasValidArguments(GetToolCalls().back());
   }
   if (!metadata_.requires_structure) return false;
   const size_t last_offset = text_.find_last_not_of(" \t\r\n");

@@ -2,6 +2,9 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [A restricted person's contexts reached workers after they left a matter](former-restricted-members-contexts.md)
+- [`seqsplit audit` printed a name's terminal controls](names-acted-on-the-terminal.md)
+- [A stop string dropped a second tool call, and moved thinking into the answer](stop-string-hid-a-cut-call.md)
 - [A program key made its own successor, and a restore revived revoked ones](credentials-outlived-their-revocation.md)
 - [One failed check of the directory stopped every revocation](failed-directory-check-stopped-revocations.md)
 - [Hidden accounts lost their program keys for good](hidden-accounts-lost-program-keys.md)

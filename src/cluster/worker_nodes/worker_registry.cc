@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "cluster/current_key.h"
 #include "cluster/library_keys.h"
+#include "cluster/worker_nodes/worker_restrictions.h"
 
 namespace seqsplit {
 namespace {
@@ -51,18 +52,22 @@ std::set<std::string> ListRestrictedScopes(const RegistryReader& read_registry) 
        ListActiveEntries(read_registry(std::string(kWorkerRestrictionKeyPrefix))))
     scopes.insert(scope);
   if (scopes.empty()) return scopes;
-  std::set<std::string> person_ids = scopes;
-  for (const auto& [registry_key, value] : read_registry(std::string(kApiKeyRegistryPrefix))) {
-    auto key = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
-    if (key.is_object() && key["group"].is_string() && key["person_id"].is_string() &&
-        scopes.contains("group/" + key["group"].get<std::string>())) {
-      person_ids.insert(key["person_id"].get<std::string>());
+  std::map<std::string, bool> has_valid_key_by_person;
+  for (const std::string& scope : scopes) has_valid_key_by_person[scope] = true;
+  for (const std::string_view prefix : {kApiKeyRegistryPrefix, std::string_view("revoked_key/")}) {
+    for (const auto& [registry_key, value] : read_registry(std::string(prefix))) {
+      auto key = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+      if (key.is_object() && key["group"].is_string() && key["person_id"].is_string() &&
+          scopes.contains("group/" + key["group"].get<std::string>())) {
+        has_valid_key_by_person.emplace(key["person_id"], prefix == kApiKeyRegistryPrefix);
+      }
     }
   }
-  for (const std::string& person_id : person_ids) {
+  for (const auto& [person_id, has_valid_key] : has_valid_key_by_person) {
     const std::string prefix = FormatMemberKey(person_id, "");
     for (const auto& [key, value] : read_registry(prefix)) {
-      if (!value.empty()) scopes.insert(GetMatterScope(key.substr(prefix.size())));
+      scopes.insert((has_valid_key && !value.empty() ? "" : kFormerRestrictionPrefix) +
+                    GetMatterScope(key.substr(prefix.size())));
     }
   }
   return scopes;

@@ -40,7 +40,7 @@ std::map<std::string, wire::Enrolment> ParseEnrolments(const RegistryEntries& en
 std::map<std::string, std::string> ListActiveEntries(const RegistryEntries& entries);
 
 // Returns the principals and cache scopes whose requests no worker gets. They include the scope of
-// each matter with a restricted member.
+// each matter with a restricted member, and after kFormerRestrictionPrefix, with a former one.
 std::set<std::string> ListRestrictedScopes(const RegistryReader& read_registry);
 
 }  // namespace seqsplit

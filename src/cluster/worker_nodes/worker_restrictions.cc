@@ -22,7 +22,8 @@ WorkerRestrictions::WorkerRestrictions(std::set<std::string> subjects)
   Sha256 hash;
   for (const std::string& subject : subjects_) {
     // A matter's restriction follows from a member's, and changes far more often.
-    if (!subject.starts_with(GetMatterScope(""))) hash.Update(ComputeSha256(subject));
+    if (!subject.starts_with(GetMatterScope("")) && !subject.starts_with(kFormerRestrictionPrefix))
+      hash.Update(ComputeSha256(subject));
   }
   unrestricted_prefix_ =
       kUnrestrictedPrefix + EncodeHex(hash.Finish().substr(0, kHashByteCount)) + '/';
@@ -30,18 +31,23 @@ WorkerRestrictions::WorkerRestrictions(std::set<std::string> subjects)
 
 std::string WorkerRestrictions::QualifyCacheScope(const std::string& principal,
                                                   const std::string& cache_scope) const {
+  if (cache_scope.empty()) return cache_scope;
+  if (subjects_.contains(principal)) return kRestrictedPrefix + cache_scope;
+  const bool is_restricted = subjects_.contains(cache_scope);
+  if (!cache_scope.starts_with(GetMatterScope("")))
+    return (is_restricted ? kRestrictedPrefix : unrestricted_prefix_) + cache_scope;
   // A matter with a restricted member is restricted as a whole, so it keeps its stored contexts.
-  if (cache_scope.empty() ||
-      (cache_scope.starts_with(GetMatterScope("")) && !subjects_.contains(principal)))
-    return cache_scope;
-  return (AllowsWorkers(principal, cache_scope) ? unrestricted_prefix_ : kRestrictedPrefix) +
-         cache_scope;
+  // Once the last has left, those stay off workers, and the matter gets another scope.
+  return !is_restricted && subjects_.contains(kFormerRestrictionPrefix + cache_scope)
+             ? unrestricted_prefix_ + cache_scope
+             : cache_scope;
 }
 
 bool WorkerRestrictions::AllowsWorkers(const std::string& principal,
                                        const std::string& cache_scope) const {
   return !subjects_.contains(principal) && !cache_scope.starts_with(kRestrictedPrefix) &&
-         !subjects_.contains(GetUnqualifiedCacheScope(cache_scope));
+         !subjects_.contains(GetUnqualifiedCacheScope(cache_scope)) &&
+         !subjects_.contains(kFormerRestrictionPrefix + cache_scope);
 }
 
 std::string GetUnqualifiedCacheScope(const std::string& cache_scope) {

@@ -5,6 +5,9 @@
 
 namespace seqsplit {
 
+// Followed by the scope of a matter that a restricted person has left.
+inline constexpr const char* kFormerRestrictionPrefix = "former/";
+
 // The people and groups whose requests an admin keeps off worker nodes.
 //
 // A task that reuses the first blocks of a span receives all of it. So no request that may run on

@@ -1,6 +1,7 @@
 #include "selection/embedding_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/crypto.h"
 
@@ -30,7 +31,8 @@ bool EmbeddingCache::FindEntries(std::span<const Key> keys,
 
 PassageEmbeddings EmbeddingCache::GetEmbeddings(const std::string& scope,
                                                 std::span<const std::string> texts,
-                                                const Embedder& embed_texts) {
+                                                const Embedder& embed_texts,
+                                                const EmbeddingLimits& limits) {
   const auto call = std::make_shared<RunningCall>(RunningCall{scope, Clock::now()});
   {
     const std::lock_guard lock(mutex_);
@@ -44,19 +46,31 @@ PassageEmbeddings EmbeddingCache::GetEmbeddings(const std::string& scope,
   const size_t batch_size = texts.size() <= kMaxUndividedTextCount ? texts.size() : kBatchTextCount;
   for (size_t begin = 0; begin < texts.size(); begin += batch_size) {
     const size_t count = std::min(batch_size, texts.size() - begin);
-    const std::shared_ptr<void> turn = WaitForEmbedder(texts.size() - begin);
+    const auto count_missing = [&] { return std::ranges::count(embeddings, nullptr); };
+    const std::shared_ptr<void> turn = WaitForEmbedder(count_missing(), limits.stop_token);
+    if (!turn) break;
+    if (begin == 0 && Clock::now() > limits.latest_start_time) {
+      // The call can have waited for another one with the same document.
+      FindEntries(keys, embeddings);
+      if (std::cmp_greater(count_missing(), kBatchTextCount)) break;
+    }
     EmbedBatch(*call, std::span(keys).subspan(begin, count), texts.subspan(begin, count),
                embed_texts, std::span(embeddings).subspan(begin, count));
   }
   return embeddings;
 }
 
-std::shared_ptr<void> EmbeddingCache::WaitForEmbedder(size_t remaining_text_count) {
+std::shared_ptr<void> EmbeddingCache::WaitForEmbedder(size_t remaining_text_count,
+                                                      const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   const auto waiter = waiting_text_counts_.insert(remaining_text_count);
-  is_embedder_free_.wait(lock,
+  is_embedder_free_.wait(lock, stop_token,
                          [&] { return !is_embedding_ && waiting_text_counts_.begin() == waiter; });
   waiting_text_counts_.erase(waiter);
+  if (stop_token.stop_requested()) {
+    is_embedder_free_.notify_all();
+    return nullptr;
+  }
   is_embedding_ = true;
   return {this, [](EmbeddingCache* cache) {
             const std::lock_guard release_lock(cache->mutex_);
@@ -82,7 +96,7 @@ void EmbeddingCache::EmbedBatch(const RunningCall& call, std::span<const Key> ke
   for (size_t index = 0; index < texts.size(); ++index) {
     if (embeddings[index]) continue;
     embeddings[index] = new_embeddings[missing_indices.at(keys[index])];
-    if (call.is_erased || entries_by_key_.contains(keys[index])) continue;
+    if (!embeddings[index] || call.is_erased || entries_by_key_.contains(keys[index])) continue;
     entries_by_key_[keys[index]] =
         entries_.insert(entries_.end(), {keys[index], embeddings[index], Clock::now()});
     byte_count_ += MeasureEmbedding(*embeddings[index]);

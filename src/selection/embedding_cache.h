@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 
+#include "selection/embedding_limits.h"
 #include "selection/text_embedding.h"
 
 namespace seqsplit {
@@ -25,9 +26,10 @@ class EmbeddingCache {
 
   // Returns the embedding of each text, and passes the distinct missing texts to `embed_texts`. One
   // call at a time embeds, so a question waits for a running embedding of its document instead of
-  // repeating it. The shortest waiting call is next. One that lacks nothing does not wait.
+  // repeating it. The shortest waiting call is next. One that lacks nothing does not wait. An
+  // element is null if `limits` end the call first, or `embed_texts` returns null for it.
   PassageEmbeddings GetEmbeddings(const std::string& scope, std::span<const std::string> texts,
-                                  const Embedder& embed_texts);
+                                  const Embedder& embed_texts, const EmbeddingLimits& limits = {});
 
   // Running calls of GetEmbeddings with `scope` then store nothing.
   void EraseScope(const std::string& scope);
@@ -53,8 +55,10 @@ class EmbeddingCache {
 
   // Sets the null elements of `embeddings` whose key is cached. Returns whether none is left.
   bool FindEntries(std::span<const Key> keys, std::span<PassageEmbeddings::value_type> embeddings);
-  // The caller may call the Embedder until it destroys the result.
-  std::shared_ptr<void> WaitForEmbedder(size_t remaining_text_count);
+  // The caller may call the Embedder until it destroys the result, which is null after a stop
+  // request.
+  std::shared_ptr<void> WaitForEmbedder(size_t remaining_text_count,
+                                        const std::stop_token& stop_token);
   void EmbedBatch(const RunningCall& call, std::span<const Key> keys,
                   std::span<const std::string> texts, const Embedder& embed_texts,
                   std::span<PassageEmbeddings::value_type> embeddings);
@@ -69,7 +73,7 @@ class EmbeddingCache {
   std::vector<std::weak_ptr<RunningCall>> running_calls_;
   size_t byte_count_ = 0;
   std::multiset<size_t> waiting_text_counts_;
-  std::condition_variable is_embedder_free_;
+  std::condition_variable_any is_embedder_free_;
   bool is_embedding_ = false;
 };
 

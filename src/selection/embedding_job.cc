@@ -23,12 +23,10 @@ bool EmbeddingJob::LacksEmbedding(size_t index) const {
 }
 
 PassageEmbeddings EmbeddingJob::CompleteEmbeddings(ThreadPool& pool, const SentenceEncoder& encoder,
-                                                   const std::function<void()>& wait_for_cpus) {
-  EmbedAndSerializePassages(pool, encoder, texts_,
-                            std::bind_front(&EmbeddingJob::AddEmbedding, this), [&](int index) {
-                              if (LacksEmbedding(index)) wait_for_cpus();
-                              return LacksEmbedding(index);
-                            });
+                                                   const std::function<bool()>& wait_for_cpus) {
+  EmbedAndSerializePassages(
+      pool, encoder, texts_, std::bind_front(&EmbeddingJob::AddEmbedding, this),
+      [&](int index) { return LacksEmbedding(index) && wait_for_cpus() && LacksEmbedding(index); });
   const std::scoped_lock lock(mutex_);
   return embeddings_;
 }
@@ -36,7 +34,7 @@ PassageEmbeddings EmbeddingJob::CompleteEmbeddings(ThreadPool& pool, const Sente
 PassageEmbeddings EmbedPassages(ThreadPool& pool, const SentenceEncoder& encoder,
                                 std::span<const std::string> texts,
                                 const EmbeddingDistributor& distribute_job,
-                                const std::function<void()>& wait_for_cpus) {
+                                const std::function<bool()>& wait_for_cpus) {
   const auto job = std::make_shared<EmbeddingJob>(texts, encoder.GetHiddenSize());
   const std::shared_ptr<void> guard = distribute_job ? distribute_job(job) : nullptr;
   return job->CompleteEmbeddings(pool, encoder, wait_for_cpus);

@@ -24,10 +24,11 @@ class EmbeddingJob {
   bool AddEmbedding(size_t index, std::string_view bytes);
 
   // Embeds the texts from the first to the last, and skips those whose embedding has been added by
-  // then. So it waits for no other machine. Each thread calls `wait_for_cpus` between layers.
+  // then. So it waits for no other machine. Each thread calls `wait_for_cpus` between layers,
+  // and stops if that returns false. Unfinished embeddings are then null.
   PassageEmbeddings CompleteEmbeddings(
       ThreadPool& pool, const SentenceEncoder& encoder,
-      const std::function<void()>& wait_for_cpus = [] {});
+      const std::function<bool()>& wait_for_cpus = [] { return true; });
 
  private:
   bool LacksEmbedding(size_t index) const;
@@ -46,6 +47,6 @@ using EmbeddingDistributor =
 PassageEmbeddings EmbedPassages(
     ThreadPool& pool, const SentenceEncoder& encoder, std::span<const std::string> texts,
     const EmbeddingDistributor& distribute_job = {},
-    const std::function<void()>& wait_for_cpus = [] {});
+    const std::function<bool()>& wait_for_cpus = [] { return true; });
 
 }  // namespace seqsplit

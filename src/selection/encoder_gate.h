@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 
 namespace seqsplit {
 
@@ -19,12 +20,14 @@ class EncoderGate {
   }
 
   // Returns a function for one job, which blocks while the gate is closed. It does so only in the
-  // job's first second, so that tasks cannot starve it.
-  std::function<void()> CreateWaiter() {
-    return [this, deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1)] {
-      std::unique_lock lock(mutex_);
-      is_open_.wait_until(lock, deadline, [this] { return pause_count_ == 0; });
-    };
+  // job's first second, so that tasks cannot starve it. It returns false after a stop request.
+  std::function<bool()> CreateWaiter(const std::stop_token& stop_token = {}) {
+    return
+        [this, stop_token, deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1)] {
+          std::unique_lock lock(mutex_);
+          is_open_.wait_until(lock, stop_token, deadline, [this] { return pause_count_ == 0; });
+          return !stop_token.stop_requested();
+        };
   }
 
  private:
@@ -35,7 +38,7 @@ class EncoderGate {
   }
 
   std::mutex mutex_;
-  std::condition_variable is_open_;
+  std::condition_variable_any is_open_;
   int pause_count_ = 0;
 };
 

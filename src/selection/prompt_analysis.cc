@@ -72,6 +72,8 @@ std::string_view DescribeSelectability(Selectability selectability) {
       return "the question is not English, and the model has no certain translation of it";
     case Selectability::kTooLarge:
       return "the prompt has over 1 MiB of documents or over 64 turns";
+    case Selectability::kInterrupted:
+      return "the documents were not embedded in time";
   }
   std::unreachable();
 }

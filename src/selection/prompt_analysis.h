@@ -25,6 +25,7 @@ enum class Selectability {
   kPastedText,            // See TurnQuestion::has_unbounded_pasted_text. The prompt has both too.
   kUntranslatedRequest,   // Only its expansion was searched. The prompt has both too.
   kTooLarge,              // Over 1 MiB of documents, or over 64 turns.
+  kInterrupted,           // By its EmbeddingLimits. A repeat can have another result.
 };
 
 // Returns a clause for an error message, such as "the request is about the whole document".

@@ -3,11 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
 #include <future>
 #include <mutex>
+#include <thread>
 #include <utility>
 
+#include "base/shared_snapshot.h"
 #include "selection/analyzed_prompt.h"
 #include "selection/document_sentences.h"
 #include "selection/embedding_cache.h"
@@ -97,24 +98,26 @@ struct Selector::State {
         distribute_job(options.distribute_job) {}
 
   PassageEmbeddings GetEmbeddings(const std::string& cache_scope,
-                                  const DocumentSentences& documents) {
-    return cache.GetEmbeddings(
-        cache_scope, documents.texts, [this](std::span<const std::string> texts) {
-          const std::scoped_lock lock(pool_mutex);
-          return EmbedPassages(*pool, *encoder, texts, distribute_job, gate.CreateWaiter());
-        });
+                                  const DocumentSentences& documents,
+                                  const EmbeddingLimits& limits) {
+    const auto embed_texts = [&](std::span<const std::string> texts) {
+      const std::scoped_lock lock(pool_mutex);
+      return EmbedPassages(*pool, *encoder, texts, distribute_job,
+                           gate.CreateWaiter(limits.stop_token));
+    };
+    return cache.GetEmbeddings(cache_scope, documents.texts, embed_texts, limits);
   }
 
   void EmbedTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
-                  const std::string& cache_scope) {
+                  const std::string& cache_scope, const EmbeddingLimits& limits = {}) {
     if (const auto documents = SplitDocuments(prompt, turns))
-      GetEmbeddings(cache_scope, *documents);
+      GetEmbeddings(cache_scope, *documents, limits);
   }
 
   // Unless `is_recent`, these two return only a cached result.
   ClauseHeadings ExpandRequest(const std::string& cache_scope, const std::string& request,
                                bool is_recent) {
-    const std::shared_ptr<const ExpansionModel> model = expansion_model.load();
+    const std::shared_ptr<const ExpansionModel> model = expansion_model.GetValue();
     if (!model) return {};
     const std::function expand_request = [&] {
       const ModelTask task{ModelTaskKind::kExpansion, model->GetModelId(), {request}};
@@ -145,7 +148,7 @@ struct Selector::State {
   std::shared_ptr<const SentenceEncoder> encoder;
   EncoderGate gate;
   EmbeddingCache cache;
-  std::atomic<std::shared_ptr<const ExpansionModel>> expansion_model;
+  SharedSnapshot<ExpansionModel> expansion_model;
   ExpansionCache expansions;
   ExpansionCache translations;  // Each has one element.
   std::vector<ModelFile> files;
@@ -182,7 +185,8 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     }
     return headings;
   });
-  const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, documents);
+  const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, documents, routing.limits);
+  if (std::ranges::count(embeddings, nullptr) > 0) return Selectability::kInterrupted;
   std::vector<ClauseHeadings> headings = pending_headings.get();
   std::vector<TurnSearch> searches;
   // A turn's search sees no later document, so that later turns do not change its result.
@@ -248,13 +252,14 @@ std::shared_ptr<Selector> Selector::ShareEncoder(const SelectorOptions& options)
 
 void Selector::SetExpander(std::shared_ptr<RequestExpander> expander,
                            ModelTaskDispatcher dispatch_task) {
-  state_->expansion_model = expander ? std::make_shared<const ExpansionModel>(ExpansionModel{
-                                           std::move(expander), std::move(dispatch_task)})
-                                     : nullptr;
+  state_->expansion_model.ReplaceValue(expander
+                                           ? std::make_shared<const ExpansionModel>(ExpansionModel{
+                                                 std::move(expander), std::move(dispatch_task)})
+                                           : nullptr);
 }
 
 ModelTaskResult Selector::RunPeerTask(const ModelTask& task) {
-  const std::shared_ptr<const ExpansionModel> model = state_->expansion_model.load();
+  const std::shared_ptr<const ExpansionModel> model = state_->expansion_model.GetValue();
   return model ? model->RunTask(task) : std::nullopt;
 }
 
@@ -266,7 +271,7 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
   // The line probe moves only a document's ends. So the layout without it has nearly all sentences
   // and usually the request, whose results are cached meanwhile.
   std::future<void> expansion;
-  std::future<void> embedding;
+  std::jthread embedding;  // Its destructor stops it, if the request needs no embeddings.
   if (routing.classify_lines) {
     std::vector<UserTurn> turns = ListUserTurns(decoded, messages);
     const std::string request = turns.empty() ? "" : RemoveQuestionLabels(turns.back().request);
@@ -280,9 +285,11 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
       });
     }
     if (prompt.size() <= kMaxEagerEmbeddingTokenCount) {
-      embedding = std::async(std::launch::async, [&, turns = std::move(turns)] {
-        state_->EmbedTurns(decoded, turns, cache_scope);
-      });
+      embedding = std::jthread(
+          std::packaged_task([&, turns = std::move(turns)](const std::stop_token& stop_token) {
+            state_->EmbedTurns(decoded, turns, cache_scope,
+                               {stop_token, routing.limits.latest_start_time});
+          }));
     }
   }
   const std::vector<UserTurn> turns = ListUserTurns(decoded, messages, routing.classify_lines);
@@ -307,11 +314,9 @@ void Selector::ContributeEmbeddings(std::span<const std::string> texts,
                                     const EmbeddingConsumer& consume_embedding) {
   const std::unique_lock lock(state_->pool_mutex, std::try_to_lock);
   if (!lock) return;
-  EmbedAndSerializePassages(*state_->pool, *state_->encoder, texts, consume_embedding,
-                            [wait_for_cpus = state_->gate.CreateWaiter()](int) {
-                              wait_for_cpus();
-                              return true;
-                            });
+  EmbedAndSerializePassages(
+      *state_->pool, *state_->encoder, texts, consume_embedding,
+      [wait_for_cpus = state_->gate.CreateWaiter()](int) { return wait_for_cpus(); });
 }
 
 PassageEmbeddings Selector::EmbedPassageTexts(std::span<const std::string> texts) {

@@ -65,10 +65,34 @@ class SelectorTest : public ::testing::Test {
   std::vector<TokenId> prompt_;
 };
 
-TEST_F(SelectorTest, DISABLED_WholeDocumentRequestWaitsForNoEmbedding) {
+TEST_F(SelectorTest, WholeDocumentRequestWaitsForNoEmbedding) {
+  const std::shared_ptr<void> pause = selector_->PauseEncoder();
   ASSERT_EQ(ClassifyMessage("Summarize this lease.\n\n" + lease_),
             Selectability::kWholeDocumentRequest);
   EXPECT_EQ(selector_->GetCachedByteCount(), 0) << "AnalyzePrompt awaited the embeddings";
+}
+
+TEST_F(SelectorTest, LateRequestEmbedsNothingButUsesCachedEmbeddings) {
+  routing_.limits.latest_start_time = {};
+  EXPECT_EQ(ClassifyMessage(lease_ + kDepositQuestion), Selectability::kInterrupted);
+  EXPECT_EQ(selector_->GetCachedByteCount(), 0);
+  routing_.limits = {};
+  EXPECT_EQ(ClassifyMessage(lease_ + kDepositQuestion), Selectability::kSelectable);
+  routing_.limits.latest_start_time = {};
+  EXPECT_EQ(ClassifyMessage(lease_ + kDepositQuestion), Selectability::kSelectable);
+}
+
+TEST_F(SelectorTest, StopRequestEndsARunningEmbedding) {
+  const std::stop_source stop_source;
+  const auto request_stop = [&](const std::shared_ptr<EmbeddingJob>&) {
+    stop_source.request_stop();
+    return nullptr;
+  };
+  selector_ = selector_->ShareEncoder({.distribute_job = request_stop});
+  routing_.limits.stop_token = stop_source.get_token();
+  routing_.classify_lines = nullptr;
+  EXPECT_EQ(ClassifyMessage(lease_ + kDepositQuestion), Selectability::kInterrupted);
+  EXPECT_EQ(selector_->GetCachedByteCount(), 0);
 }
 
 TEST_F(SelectorTest, KeepsSystemMessageOpeningClauseAmendmentAndQuestion) {

@@ -19,13 +19,6 @@ def test_search_finds_a_korean_noun_with_a_particle():
     check_disabled_test("search_test", "FindsAKoreanNounWithAParticle", "the noun has no hit")
 
 
-@mark_known_issue("the embedding starts before the request is routed, and cannot be cancelled")
-def test_whole_document_request_waits_for_no_embedding():
-    check_disabled_test(
-        "selection_test", "WholeDocumentRequestWaitsForNoEmbedding", "awaited the embeddings"
-    )
-
-
 @mark_known_issue("the template prints the date before the document")
 def test_stored_context_remains_valid_after_the_date_changes(cluster, ana):
     file_id = stored_contexts.store_lease(cluster, ana)

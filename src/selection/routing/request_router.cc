@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/shared_snapshot.h"
 #include "plan/routing_heads.h"
 #include "selection/routing/probe_features.h"
 #include "selection/routing/request_translation.h"
@@ -103,7 +104,7 @@ struct RequestRouter::State {
   const std::shared_ptr<const Model> model;
   const int thread_count;
   const ModelTaskDispatcher dispatch_task;
-  std::atomic<std::shared_ptr<const RoutingProbe>> latest_probe;
+  SharedSnapshot<RoutingProbe> latest_probe;
   std::atomic<bool> has_readers = false;
   std::atomic<bool> is_stopping = false;
   std::mutex translation_mutex;  // The memory estimate covers one translation.
@@ -236,7 +237,7 @@ int64_t RequestRouter::EstimateMemoryBytes(const ModelShape& shape) {
 
 void RequestRouter::PrepareProbe(const std::shared_ptr<const RoutingProbe>& probe) {
   if (!probe || !probe->IsUsable(state_->model->config.shape) ||
-      state_->latest_probe.exchange(probe))
+      state_->latest_probe.ReplaceValue(probe))
     return;
   boost::asio::post(state_->model_thread, std::packaged_task([state = state_.get(), probe] {
                       state->GetReader(ProbeInput::kLine, probe->line_probe.layer_count);
@@ -280,7 +281,7 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
 
 ModelTaskResult RequestRouter::RunPeerTask(const ModelTask& task) {
   if (!state_->has_readers) return std::nullopt;
-  const std::shared_ptr<const RoutingProbe> probes = state_->latest_probe.load();
+  const std::shared_ptr<const RoutingProbe> probes = state_->latest_probe.GetValue();
   const LinearProbe& probe =
       task.kind == ModelTaskKind::kLineProbe ? probes->line_probe : probes->request_probe;
   if (task.model_id != IdentifyProbe(*state_->model, probe)) return std::nullopt;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "selection/embedding_limits.h"
 #include "selection/request_kind.h"
 #include "selection/routing/text_end_scan.h"
 
@@ -33,6 +34,7 @@ struct RoutingOptions {
   std::function<std::string(std::string_view)> translate_request;
   bool forces_passages = false;  // The caller states that passages suffice for the last request.
   bool checks_record_lists = false;  // See MayNeedEveryRecord.
+  EmbeddingLimits limits;
 };
 
 }  // namespace seqsplit

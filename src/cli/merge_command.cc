@@ -68,7 +68,9 @@ Status MergeIntoCluster(const RestoreOptions& options, const ClusterEndpoints& e
   BatchMerged total;
   SEQSPLIT_RETURN_IF_ERROR(inputs->VisitBatches([&](const wire::MergeBatch& batch) -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(const json reply, SendBatch(endpoints, batch));
-    record_count += batch.records_size();
+    const auto omitted_ids = reply.value("omitted_record_ids", std::vector<std::string>());
+    for (const std::string& id : omitted_ids) inputs->ReportOmittedRecord(id);
+    record_count += batch.records_size() - static_cast<int>(omitted_ids.size());
     total.written_count += reply.value("written_count", 0);
     total.erased_count += reply.value("erased_count", 0);
     total.conflict_count += reply.value("conflict_count", 0);

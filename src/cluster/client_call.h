@@ -73,8 +73,8 @@ struct PrefillCall {
   std::vector<std::string> context_tags;    // As in ResponseHeader.
 };
 
-// Creates a record without tokens, for a part of a file. Event: ChangeApplied, once two machines
-// have synced it.
+// Creates a record without tokens, for a part of a file. Event: ChangeApplied, once
+// StorageSet::GetBlobCommitMachineCount machines have synced it.
 struct StoreBlobCall {
   SharedHeader header;  // Its principal is a result of GetBlobPrincipal.
 };
@@ -107,6 +107,8 @@ struct DeleteCall {
   // With an empty `conversation`, also selects those that have one but no `metadata.turn_index`.
   bool includes_program_conversations = false;
   AccessCheck check_access;  // Optional.
+  // Set if `conversation` is a blob that this one replaces; see ParseSuccessorKey.
+  std::string successor_conversation;
 };
 
 // One RecordsListed has at most this many records.
@@ -278,6 +280,7 @@ struct RecordListEntry {
   // A JSON object with the keys of the header's api_metadata that ParseListedMetadata selects.
   std::string listed_metadata = "{}";
   std::optional<int64_t> expires_unix_ms;  // The end of its retention period, if that is limited.
+  int64_t created_setting_version = 0;     // As in RecordMetadata.
 };
 
 struct RecordsListed {

@@ -17,6 +17,10 @@ inline constexpr const char* kMatterKeyPrefix = "matter/";
 inline constexpr const char* kMemberKeyPrefix = "matter_member/";
 // The logs of file changes and of running uploads. They have only random IDs, and change often.
 inline constexpr const char* kLibraryLogKeyPrefix = "library_log/";
+// Followed by an owner's ID and "/"; see library/object_deletions.h.
+inline constexpr const char* kObjectDeletionKeyPrefix = "library_deletion/";
+// Followed by an owner's ID, "/" and a file's ID. The value is the ID of a blob that lacks a part.
+inline constexpr const char* kDamagedFileKeyPrefix = "library_log/damaged/";
 
 // A matter's ID is the principal of its conversations. True for that of its files too.
 inline bool IsMatterPrincipal(std::string_view principal) {

@@ -1,10 +1,13 @@
 #include "library/blob_records.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/crypto.h"
+#include "cluster/merge/merge_rules.h"
 
 namespace seqsplit {
 
@@ -16,7 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileInfo, id, name, purpose, sha
                                                 byte_count, text_byte_count, token_count,
                                                 page_count, error_code, error_message, blob_id,
                                                 revision, first_readable_rotation, byte_part_ids,
-                                                text_part_ids, sync_sources_json, text_encoding)
+                                                text_part_ids, sync_sources_json, text_encoding,
+                                                replaced_blob_ids, incarnation_id)
 
 namespace {
 
@@ -94,37 +98,68 @@ Status WriteManifest(ClusterClient& client, FileInfo& file) {
   return {};
 }
 
+std::optional<FileInfo> ParseManifest(const std::string& api_metadata) {
+  try {
+    return json::parse(api_metadata).at("metadata").at("file").get<FileInfo>();
+  } catch (const json::exception&) {
+    return std::nullopt;
+  }
+}
+
+int64_t FindRestoreVersion(const RegistryEntries& restores, int64_t setting_version) {
+  int64_t result = 0;
+  for (const auto& [key, digits] : restores) {
+    if (const int64_t version = std::stoll(digits); version <= setting_version) result = version;
+  }
+  return result;
+}
+
 Result<ManifestList> ListManifests(ClusterClient& client, const std::string& owner_id,
                                    const std::string& file_id) {
   // A list by first_message_key matches either key, and waits for a complete result.
   ListRecordsCall call{.principal = GetBlobPrincipal(owner_id),
                        .first_message_key = file_id.empty() ? kManifestListKey : file_id};
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead restores,
+                            client.RunCall<RegistryRead>(ReadRegistryCall{kRestoreKeyPrefix}));
   ManifestList list;
   while (true) {
     SEQSPLIT_ASSIGN_OR_RETURN(const RecordsListed page, client.RunCall<RecordsListed>(call));
     list.is_complete &= page.missing_nodes.empty();
     for (const RecordListEntry& record : page.records) {
-      FileInfo file;
-      try {
-        json::parse(record.listed_metadata).at("metadata").at("file").get_to(file);
-      } catch (const json::exception&) {
-        return MakeError(ErrorCode::kDataCorrupt, "Manifest {} is invalid.", record.response_id);
+      std::optional<FileInfo> file = ParseManifest(record.listed_metadata);
+      if (!file) {
+        spdlog::warn("manifest {} of {} is invalid and is ignored", record.response_id, owner_id);
+        continue;
       }
-      file.owner_id = owner_id;
-      file.manifest_id = record.response_id;
-      if (file_id.empty() || file.id == file_id) list.manifests.push_back(std::move(file));
+      file->owner_id = owner_id;
+      file->manifest_id = record.response_id;
+      file->restore_version = FindRestoreVersion(restores.entries, record.created_setting_version);
+      if (file_id.empty() || file->id == file_id) list.manifests.push_back(*std::move(file));
     }
     if (!page.is_truncated) break;
     call.cursor_response_id = page.records.back().response_id;
     call.cursor_created_unix_ms = page.records.back().created_unix_ms;
   }
-  std::ranges::sort(list.manifests, {},
-                    [](const FileInfo& file) { return std::tie(file.revision, file.manifest_id); });
+  std::ranges::sort(list.manifests, {}, [](const FileInfo& file) {
+    return std::tie(file.restore_version, file.revision, file.manifest_id);
+  });
   return list;
 }
 
-DeleteCall BuildBlobDeletion(const std::string& owner_id, const std::string& blob_id) {
-  return {.principal = GetBlobPrincipal(owner_id), .conversation = blob_id};
+Result<std::vector<FileInfo>> ListAllManifests(ClusterClient& client, const std::string& owner_id,
+                                               const std::string& file_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client, owner_id, file_id));
+  if (!list.is_complete) return MakeUnreachableFileError();
+  return std::move(list.manifests);
+}
+
+std::unexpected<Error> MakeUnknownFileError() {
+  return MakeError(ErrorCode::kNotFound, "No file with this ID exists here.");
+}
+
+std::unexpected<Error> MakeUnreachableFileError() {
+  return MakeError(ErrorCode::kUnavailable,
+                   "Files can be on storage nodes that are unreachable; see `seqsplit doctor`.");
 }
 
 }  // namespace seqsplit

@@ -1,5 +1,7 @@
 #include "library/cluster_client.h"
 
+#include <algorithm>
+
 namespace seqsplit {
 
 std::future<ClientEvent> ClusterClient::StartCall(ClientCall call) {
@@ -46,9 +48,14 @@ RegistryReader ClusterClient::CreateRegistryReader(Status& status) {
   };
 }
 
+std::string FindExactValue(const RegistryEntries& entries, const std::string& key) {
+  const auto entry =
+      std::ranges::lower_bound(entries, key, {}, &RegistryEntries::value_type::first);
+  return entry == entries.end() || entry->first != key ? "" : entry->second;
+}
+
 std::string ReadExactValue(const RegistryReader& read_registry, const std::string& key) {
-  const RegistryEntries entries = read_registry(key);
-  return entries.empty() || entries.front().first != key ? "" : entries.front().second;
+  return FindExactValue(read_registry(key), key);
 }
 
 }  // namespace seqsplit

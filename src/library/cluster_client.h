@@ -45,7 +45,8 @@ class ClusterClient {
   std::atomic<bool> is_stopped_ = false;
 };
 
-// Returns the value of exactly `key`, or an empty string.
+// Both return the value of exactly `key`, or an empty string.
+std::string FindExactValue(const RegistryEntries& entries, const std::string& key);
 std::string ReadExactValue(const RegistryReader& read_registry, const std::string& key);
 
 }  // namespace seqsplit

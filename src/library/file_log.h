@@ -20,6 +20,7 @@ struct FileLogLine {
   std::string file_id = kAnyLoggedId;
   std::string blob_id = kAnyLoggedId;
   bool is_deletion = false;
+  std::string successor_blob_id;  // Of a replaced blob, for its marker. It is not logged.
 };
 
 std::vector<FileLogLine> ParseFileLog(const std::string& value);

@@ -1,8 +1,10 @@
 #include "library/file_tables.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "library/blob_records.h"
+#include "library/object_deletions.h"
 
 namespace seqsplit {
 namespace {
@@ -11,17 +13,61 @@ constexpr std::chrono::seconds kIncompleteTableLifetime(2);
 // An unconfirmed change has no log line while its node is down, or if a crash has lost that line.
 constexpr std::chrono::seconds kTableLifetime(3600);
 constexpr std::chrono::minutes kPersonalTableLifetime(10);
+// Lists are incomplete for a moment in a new cluster, and after a change of its members.
+constexpr std::chrono::seconds kCompletionTimeout(3);
+constexpr std::chrono::milliseconds kCompletionRetryInterval(100);
 
 // A page of a list has about 100 files, and takes as long as the lists of 5 single files.
 bool IsReloadFaster(size_t changed_file_count, size_t file_count) {
   return changed_file_count > 4 + file_count / 20;
 }
 
+Result<std::shared_ptr<const FileTable>> BuildTable(const RegistryReader& read_registry,
+                                                    const std::string& owner_id,
+                                                    const FilesById& manifests) {
+  const RegistryEntries deletions = read_registry(FormatOwnerDeletionPrefix(owner_id));
+  const RegistryEntries damaged_blob_ids = read_registry(FormatDamagedFileKey(owner_id, ""));
+  std::map<std::string_view, std::string_view> successors;  // Blob IDs.
+  for (const auto& [id, file] : manifests) {
+    for (const std::string& blob_id : file->replaced_blob_ids) successors[blob_id] = file->blob_id;
+  }
+  const auto table = std::make_shared<FileTable>();
+  for (const auto& [id, manifest] : manifests) {
+    std::shared_ptr<const FileInfo> file = manifest;
+    const auto copy_file = [&]() -> FileInfo& {
+      const auto copy = std::make_shared<FileInfo>(*file);
+      file = copy;
+      return *copy;
+    };
+    const bool is_internal = IsInternalPurpose(file->purpose);
+    if (is_internal && file->incarnation_id.empty())
+      copy_file().incarnation_id = DeriveIncarnationId(deletions, *manifest);
+    if (!damaged_blob_ids.empty() &&
+        FindExactValue(damaged_blob_ids, FormatDamagedFileKey(owner_id, id)) == file->blob_id) {
+      FileInfo& damaged = copy_file();
+      damaged.error_code = kDamagedFileErrorCode;
+      damaged.error_message = FormatDamagedFileMessage(id);
+      damaged.text_byte_count = damaged.token_count = 0;
+    }
+    if (is_internal && IsObjectDeleted(deletions, *file)) {
+      table->obsolete_files[id] = {file, ""};
+    } else if (const auto successor = successors.find(file->blob_id);
+               successor != successors.end()) {
+      table->obsolete_files[id] = {file, std::string(successor->second)};
+    } else {
+      FilesById& files = is_internal ? table->internal_files : table->files;
+      files.emplace_hint(files.end(), id, file);
+    }
+  }
+  return table;
+}
+
 }  // namespace
 
 bool FileTables::OwnerState::IsOutdated() const {
-  return table && Clock::now() >= reload_time + (table->is_complete ? kTableLifetime
-                                                                    : kIncompleteTableLifetime);
+  return files.table &&
+         Clock::now() >=
+             reload_time + (files.is_complete ? kTableLifetime : kIncompleteTableLifetime);
 }
 
 Result<uint64_t> FileTables::ApplyChangeLogs() {
@@ -62,22 +108,30 @@ void FileTables::ApplyChangeLog(const std::vector<FileLogLine>& previous,
   for (const auto& [owner_id, state] : owners_) state->needs_reload = true;
 }
 
-Status FileTables::ListIntoTable(const std::string& owner_id, const std::string& file_id,
-                                 FileTable& table) {
-  SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client_, owner_id, file_id));
-  table.is_complete &= list.is_complete;
-  table.files.erase(file_id);
-  const std::scoped_lock lock(mutex_);
-  for (FileInfo& manifest : list.manifests) {
-    // A log line can arrive before the marker of its deletion, and causes no second list.
-    if (deleted_blob_ids_.contains(manifest.blob_id)) continue;
-    const auto file = std::make_shared<const FileInfo>(std::move(manifest));
-    table.files[file->id] = file;
+Result<ReachableFiles> FileTables::ListChangedFiles(const std::string& owner_id,
+                                                    const std::set<std::string>& file_ids,
+                                                    FilesById& manifests) {
+  ReachableFiles files;
+  for (const std::string& file_id : file_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client_, owner_id, file_id));
+    files.is_complete &= list.is_complete;
+    manifests.erase(file_id);
+    const std::scoped_lock lock(mutex_);
+    for (FileInfo& manifest : list.manifests) {
+      // A log line can arrive before the marker of its deletion, and causes no second list.
+      if (deleted_blob_ids_.contains(manifest.blob_id)) continue;
+      const auto file = std::make_shared<const FileInfo>(std::move(manifest));
+      manifests[file->id] = file;
+    }
   }
-  return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(files.table,
+                            client_.QueryRegistry([&](const RegistryReader& read_registry) {
+                              return BuildTable(read_registry, owner_id, manifests);
+                            }));
+  return files;
 }
 
-Result<std::shared_ptr<const FileTable>> FileTables::LoadTable(const std::string& owner_id) {
+Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<OwnerState>& stored_state = owners_[owner_id];
   if (!stored_state) stored_state = std::make_shared<OwnerState>();
@@ -87,24 +141,55 @@ Result<std::shared_ptr<const FileTable>> FileTables::LoadTable(const std::string
   lock.lock();
   std::set<std::string> file_ids = std::exchange(state->changed_file_ids, {});
   const bool reloads = std::exchange(state->needs_reload, false) ||
-                       IsReloadFaster(file_ids.size(), state->table->files.size()) ||
+                       IsReloadFaster(file_ids.size(), state->manifests.size()) ||
                        state->IsOutdated();
-  if (!reloads && file_ids.empty()) return state->table;
+  if (!reloads && file_ids.empty()) return state->files;
   lock.unlock();
 
-  const auto table = std::make_shared<FileTable>(reloads ? FileTable() : *state->table);
-  if (reloads) file_ids = {""};
-  Status status;
-  for (const std::string& file_id : file_ids) {
-    if (status) status = ListIntoTable(owner_id, file_id, *table);
+  if (reloads) {
+    file_ids = {""};
+    state->manifests.clear();
   }
+  Result<ReachableFiles> files = ListChangedFiles(owner_id, file_ids, state->manifests);
   lock.lock();
-  if (!status) {
+  if (!files) {
     state->needs_reload = true;
-    return std::unexpected(status.error());
+    return files;
   }
   if (reloads) state->reload_time = Clock::now();
-  return state->table = table;
+  files->is_complete &= reloads || state->files.is_complete;
+  if (files->is_complete) {
+    state->incomplete_since_time.reset();
+  } else if (!state->incomplete_since_time) {
+    state->incomplete_since_time = Clock::now();
+  }
+  return state->files = *files;
+}
+
+Result<std::shared_ptr<const FileTable>> FileTables::LoadCompleteTable(
+    const std::string& owner_id) {
+  while (true) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles files, LoadTable(owner_id));
+    if (files.is_complete) return files.table;
+    std::this_thread::sleep_for(kCompletionRetryInterval);
+    const std::scoped_lock lock(mutex_);
+    const auto owner = owners_.find(owner_id);
+    if (owner == owners_.end()) return MakeUnreachableFileError();
+    const std::optional<Clock::time_point> since_time = owner->second->incomplete_since_time;
+    if (!since_time) continue;
+    if (Clock::now() >= *since_time + kCompletionTimeout) return MakeUnreachableFileError();
+    owner->second->needs_reload = true;
+  }
+}
+
+std::vector<std::string> FileTables::ListOwnersWithObsoleteFiles() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> owner_ids;
+  for (const auto& [owner_id, state] : owners_) {
+    if (state->files.table && !state->files.table->obsolete_files.empty())
+      owner_ids.push_back(owner_id);
+  }
+  return owner_ids;
 }
 
 void FileTables::DropUnusedTables(const std::set<std::string>& matter_ids) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "library/cluster_client.h"
@@ -19,7 +20,13 @@ class FileTables {
   Result<uint64_t> ApplyChangeLogs();
 
   // The result has the changes up to the latest ApplyChangeLogs.
-  Result<std::shared_ptr<const FileTable>> LoadTable(const std::string& owner_id);
+  Result<ReachableFiles> LoadTable(const std::string& owner_id);
+
+  // Fails with kUnavailable instead of returning an incomplete table.
+  Result<std::shared_ptr<const FileTable>> LoadCompleteTable(const std::string& owner_id);
+
+  // Returns the owners whose cached tables have obsolete files.
+  std::vector<std::string> ListOwnersWithObsoleteFiles() const;
 
   // Drops the tables of all other matters, and those of people that have not been used lately.
   void DropUnusedTables(const std::set<std::string>& matter_ids);
@@ -32,7 +39,9 @@ class FileTables {
 
   struct OwnerState {
     std::mutex load_mutex;  // Precedes `mutex_`, which guards the other fields.
-    std::shared_ptr<const FileTable> table;
+    FilesById manifests;    // The current one of each ID. `load_mutex` guards it.
+    ReachableFiles files;
+    std::optional<Clock::time_point> incomplete_since_time;
     std::set<std::string> changed_file_ids;
     bool needs_reload = true;
     Clock::time_point reload_time;
@@ -42,8 +51,10 @@ class FileTables {
 
   void ApplyChangeLog(const std::vector<FileLogLine>& previous,
                       const std::vector<FileLogLine>& log);
-  // Replaces the file with `file_id` in `table`, or adds all files if that is empty.
-  Status ListIntoTable(const std::string& owner_id, const std::string& file_id, FileTable& table);
+  // Lists the files with `file_ids` again, or adds all files for an empty ID.
+  Result<ReachableFiles> ListChangedFiles(const std::string& owner_id,
+                                          const std::set<std::string>& file_ids,
+                                          FilesById& manifests);
 
   ClusterClient& client_;
   std::mutex log_mutex_;  // Orders the reads of the logs. Precedes `mutex_`.

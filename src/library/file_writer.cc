@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
-#include "library/blob_records.h"
+#include "library/backup_hold.h"
 #include "library/matter_registry.h"
 
 namespace seqsplit {
@@ -13,10 +13,9 @@ namespace {
 
 std::string GenerateChangeId() { return EncodeHex(GenerateRandomBytes(6)); }
 
-// Only such an ID may become a field of a log line.
-bool HasFileIdFormat(const std::string& id) {
-  return id.size() == 29 && id.starts_with("file-") &&
-         id.find_first_not_of("0123456789abcdef", 5) == std::string::npos;
+bool HasLoggedWrite(const RegistryEntries& write_logs, const std::string& blob_id) {
+  return std::ranges::any_of(write_logs,
+                             [&](const auto& entry) { return entry.second.contains(blob_id); });
 }
 
 Status CheckWriteAccess(const RegistryReader& read_registry, const LibraryUser& user,
@@ -33,22 +32,15 @@ RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std:
   RegistryChange change{.writes = {BuildLogAppend(read_registry, kChangeLogKeyPrefix + node_id,
                                                   lines, kMaxLoggedChangeCount)}};
   for (const FileLogLine& line : lines) {
-    if (line.is_deletion)
-      change.conversation_deletions.push_back(BuildBlobDeletion(line.owner_id, line.blob_id));
+    if (!line.is_deletion) continue;
+    change.conversation_deletions.push_back({.principal = GetBlobPrincipal(line.owner_id),
+                                             .conversation = line.blob_id,
+                                             .successor_conversation = line.successor_blob_id});
   }
   return change;
 }
 
 }  // namespace
-
-std::unexpected<Error> MakeUnknownFileError() {
-  return MakeError(ErrorCode::kNotFound, "No file with this ID exists here.");
-}
-
-std::unexpected<Error> MakeUnreachableFileError() {
-  return MakeError(ErrorCode::kUnavailable,
-                   "The file can be on storage nodes that are unreachable; see `seqsplit doctor`.");
-}
 
 Status FileWriter::WriteFile(const LibraryUser& user, const FileInfo& file,
                              const std::function<Status()>& write_records) {
@@ -80,44 +72,79 @@ Status FileWriter::FinishWrite(const std::string& write_log_key, const FileLogLi
       });
 }
 
-Status FileWriter::DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                              const std::string& file_id) {
-  if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
-  SEQSPLIT_ASSIGN_OR_RETURN(const ManifestList list, ListManifests(client_, owner_id, file_id));
-  if (list.manifests.empty() && !list.is_complete) return MakeUnreachableFileError();
-  // Concurrent or repeated uploads can have given the file several blobs.
+Status FileWriter::DeleteFiles(const LibraryUser& user, const std::string& owner_id,
+                               const std::vector<FileInfo>& files, RegistryChange change) {
   std::vector<FileLogLine> lines;
-  for (const FileInfo& manifest : list.manifests) {
-    if (std::ranges::count(lines, manifest.blob_id, &FileLogLine::blob_id) == 0)
-      lines.push_back({GenerateChangeId(), owner_id, file_id, manifest.blob_id, true});
+  for (const FileInfo& file : files) {
+    // An earlier attempt can have left its marker without its log line. This change confirms both.
+    if (file.blob_id.empty()) {
+      lines.push_back({GenerateChangeId(), owner_id, file.id});
+    } else if (std::ranges::count(lines, file.blob_id, &FileLogLine::blob_id) == 0) {
+      lines.push_back({GenerateChangeId(), owner_id, file.id, file.blob_id, true});
+    }
   }
-  // An earlier attempt can have left its marker without its log line. This change confirms both.
-  if (lines.empty()) lines.push_back({GenerateChangeId(), owner_id, file_id});
-  const std::string tag = ListContextTags({.id = file_id, .owner_id = owner_id}).back();
-  const Status status = client_.ChangeRegistry(
+  return client_.ChangeRegistry(
       user.check_access,
-      [=, node_id = node_id_](const RegistryReader& read_registry) -> Result<RegistryChange> {
+      [=, change = std::move(change),
+       node_id = node_id_](const RegistryReader& read_registry) -> Result<RegistryChange> {
         SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, owner_id));
-        RegistryChange change = BuildAnnouncement(read_registry, node_id, lines);
-        change.erased_context_tags = {tag};
-        return change;
+        RegistryChange result = BuildAnnouncement(read_registry, node_id, lines);
+        std::ranges::copy(change.writes, std::back_inserter(result.writes));
+        result.erased_context_tags = change.erased_context_tags;
+        return result;
       });
-  return status && list.manifests.empty() ? MakeUnknownFileError() : status;
 }
 
-Status FileWriter::AnnounceUnknownChanges() {
+Status FileWriter::EraseObsoleteFiles(const FileTable& table) {
+  std::vector<FileLogLine> obsolete_lines;
+  for (const auto& [id, obsolete] : table.obsolete_files) {
+    obsolete_lines.push_back({GenerateChangeId(), obsolete.file->owner_id, id,
+                              obsolete.file->blob_id, true, obsolete.successor_blob_id});
+  }
+  if (obsolete_lines.empty()) return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
+  const auto build_change = [=, time_ms = read.cluster_time_ms, node_id = node_id_](
+                                const RegistryReader& read_registry) -> Result<RegistryChange> {
+    const bool has_hold = HasBackupHold(read_registry, time_ms);
+    const RegistryEntries write_logs = read_registry(kWriteLogKeyPrefix);
+    std::vector<FileLogLine> lines = obsolete_lines;
+    std::erase_if(lines, [&](const FileLogLine& line) {
+      return !line.successor_blob_id.empty() &&
+             (has_hold || HasLoggedWrite(write_logs, line.successor_blob_id));
+    });
+    return lines.empty() ? RegistryChange() : BuildAnnouncement(read_registry, node_id, lines);
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change, client_.QueryRegistry(build_change));
+  return change.writes.empty() ? Status() : client_.ChangeRegistry(nullptr, build_change);
+}
+
+Status FileWriter::MarkFileDamaged(const FileInfo& file) {
+  const FileLogLine line{GenerateChangeId(), file.owner_id, file.id, file.blob_id};
+  return client_.ChangeRegistry(
+      nullptr, [line, node_id = node_id_](const RegistryReader& read_registry) {
+        RegistryChange change = BuildAnnouncement(read_registry, node_id, {line});
+        change.writes.push_back({FormatDamagedFileKey(line.owner_id, line.file_id), line.blob_id});
+        return change;
+      });
+}
+
+Status FileWriter::AnnounceMerge() {
   const FileLogLine line{GenerateChangeId()};
-  return client_.ChangeRegistry(nullptr,
-                                [line, node_id = node_id_](const RegistryReader& read_registry) {
-                                  return BuildAnnouncement(read_registry, node_id, {line});
-                                });
+  return client_.ChangeRegistry(
+      nullptr, [line, node_id = node_id_](const RegistryReader& read_registry) {
+        RegistryChange change = BuildAnnouncement(read_registry, node_id, {line});
+        for (const auto& [key, blob_id] : read_registry(kDamagedFileKeyPrefix)) {
+          if (!blob_id.empty()) change.writes.push_back({key, ""});
+        }
+        return change;
+      });
 }
 
 Result<bool> FileWriter::IsWriteLogged(const std::string& blob_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead logs,
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
-  return std::ranges::any_of(logs.entries,
-                             [&](const auto& entry) { return entry.second.contains(blob_id); });
+  return HasLoggedWrite(logs.entries, blob_id);
 }
 
 bool FileWriter::IsRunning(const std::string& change_id) {
@@ -137,21 +164,27 @@ Status FileWriter::FinishInterruptedWrites() {
                                 client_.RunCall<RegistryRead>(ReadRegistryCall{removal_key}));
       if (removal.entries.empty() || removal.entries.front().first != removal_key) continue;
     }
-    for (FileLogLine& line : ParseFileLog(value)) {
-      if (IsRunning(line.change_id)) continue;
-      SEQSPLIT_ASSIGN_OR_RETURN(const ManifestList list,
-                                ListManifests(client_, line.owner_id, line.file_id));
-      line.is_deletion = std::ranges::count(list.manifests, line.blob_id, &FileInfo::blob_id) == 0;
-      if (line.is_deletion && !list.is_complete) continue;
-      // A manifest can be on one machine only. A read copies it to a second.
-      for (const FileInfo& manifest : list.manifests) {
-        SEQSPLIT_RETURN_IF_ERROR(client_.RunCall<RecordRead>(
-            ReadRecordCall{manifest.manifest_id, GetBlobPrincipal(line.owner_id)}));
-      }
-      SEQSPLIT_RETURN_IF_ERROR(FinishWrite(key, line));
+    // A line that fails must not delay the others.
+    for (const FileLogLine& line : ParseFileLog(value)) {
+      if (!IsRunning(line.change_id)) std::ignore = FinishInterruptedWrite(key, line);
     }
   }
   return {};
+}
+
+Status FileWriter::FinishInterruptedWrite(const std::string& write_log_key, FileLogLine line) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const ManifestList list,
+                            ListManifests(client_, line.owner_id, line.file_id));
+  line.is_deletion = std::ranges::count(list.manifests, line.blob_id, &FileInfo::blob_id) == 0;
+  if (line.is_deletion && !list.is_complete) return MakeUnreachableFileError();
+  // No person has deleted the blob. As its own successor, it loses no whole copy in a merge.
+  line.successor_blob_id = line.blob_id;
+  // A manifest can be on one machine only. A read copies it to others.
+  for (const FileInfo& manifest : list.manifests) {
+    SEQSPLIT_RETURN_IF_ERROR(client_.RunCall<RecordRead>(
+        ReadRecordCall{manifest.manifest_id, GetBlobPrincipal(line.owner_id)}));
+  }
+  return FinishWrite(write_log_key, line);
 }
 
 }  // namespace seqsplit

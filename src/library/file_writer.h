@@ -3,14 +3,10 @@
 #include <mutex>
 #include <set>
 
-#include "library/cluster_client.h"
+#include "library/blob_records.h"
 #include "library/file_log.h"
-#include "library/library_reader.h"
 
 namespace seqsplit {
-
-std::unexpected<Error> MakeUnknownFileError();
-std::unexpected<Error> MakeUnreachableFileError();
 
 // Adds and deletes files, so that each is either listed by every node or erased, also after a
 // failure or a crash. Thread-safe.
@@ -24,10 +20,19 @@ class FileWriter {
   Status WriteFile(const LibraryUser& user, const FileInfo& file,
                    const std::function<Status()>& write_records);
 
-  Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                    const std::string& file_id);
+  // Erases the blobs of `files` for `user`, in one change with the contents of `change`.
+  Status DeleteFiles(const LibraryUser& user, const std::string& owner_id,
+                     const std::vector<FileInfo>& files, RegistryChange change);
 
-  Status AnnounceUnknownChanges();
+  // Erases the obsolete files of `table`, except replaced ones during a backup and those whose
+  // successor is not confirmed.
+  Status EraseObsoleteFiles(const FileTable& table);
+
+  // Makes every node list `file` as failed.
+  Status MarkFileDamaged(const FileInfo& file);
+
+  // Also clears the marks of damaged files, whose parts a merge can have added.
+  Status AnnounceMerge();
 
   // True if any node has logged a write of the blob, so that it can still be erased as unfinished.
   Result<bool> IsWriteLogged(const std::string& blob_id);
@@ -38,6 +43,7 @@ class FileWriter {
 
  private:
   Status FinishWrite(const std::string& write_log_key, const FileLogLine& line);
+  Status FinishInterruptedWrite(const std::string& write_log_key, FileLogLine line);
   bool IsRunning(const std::string& change_id);
 
   ClusterClient& client_;

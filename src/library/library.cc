@@ -2,18 +2,21 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <cstring>
 
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/wall_clock.h"
-#include "library/blob_records.h"
+#include "cluster/merge/merge_rules.h"
 #include "library/file_text.h"
+#include "library/object_deletions.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr std::chrono::milliseconds kChangePollInterval(250);
 constexpr int kChangePollsPerMaintenance = 4;
+constexpr int kChangePollsPerErasure = 20;
 
 Result<std::vector<Matter>> ConvertEntries(const std::vector<MatterEntry>& entries) {
   return std::vector<Matter>(entries.begin(), entries.end());
@@ -22,6 +25,29 @@ Result<std::vector<Matter>> ConvertEntries(const std::vector<MatterEntry>& entri
 bool IsOpenedByKey(const FileInfo& file, const LibraryUser& user) {
   return IsMatterPrincipal(file.owner_id) || user.first_readable_rotation == 0 ||
          user.first_readable_rotation == file.first_readable_rotation;
+}
+
+// Only such an ID may become a field of a log line.
+bool HasFileIdFormat(const std::string& id) {
+  return id.size() == 29 && id.starts_with("file-") &&
+         id.find_first_not_of("0123456789abcdef", 5) == std::string::npos;
+}
+
+// Adds the obsolete files that one of `files` has replaced, directly or through others.
+void AppendPredecessors(const FileTable& table, std::vector<FileInfo>& files) {
+  std::map<std::string, const FileInfo*> obsolete_files;  // By blob ID.
+  for (const auto& [id, obsolete] : table.obsolete_files)
+    obsolete_files[obsolete.file->blob_id] = obsolete.file.get();
+  for (size_t index = 0; index < files.size(); ++index) {
+    const std::vector<std::string> blob_ids = files[index].replaced_blob_ids;
+    for (const std::string& blob_id : blob_ids) {
+      if (const auto entry = obsolete_files.extract(blob_id)) files.push_back(*entry.mapped());
+    }
+  }
+}
+
+RegistryChange BuildFileContextErasure(const std::string& owner_id, const std::string& file_id) {
+  return {.erased_context_tags = {ListContextTags({.id = file_id, .owner_id = owner_id}).back()}};
 }
 
 }  // namespace
@@ -63,16 +89,21 @@ Result<std::vector<Matter>> Library::ListAllMatters() {
   });
 }
 
-Result<std::shared_ptr<const FileTable>> Library::ListFiles(const std::string& owner_id) {
+Result<ReachableFiles> Library::ListReachableFiles(const std::string& owner_id) {
   SEQSPLIT_RETURN_IF_ERROR(tables_.ApplyChangeLogs());
   return tables_.LoadTable(owner_id);
+}
+
+Result<std::shared_ptr<const FileTable>> Library::ListFiles(const std::string& owner_id) {
+  SEQSPLIT_RETURN_IF_ERROR(tables_.ApplyChangeLogs());
+  return tables_.LoadCompleteTable(owner_id);
 }
 
 Result<FileTable> Library::ListOwnFiles(const LibraryUser& user) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto shared_table, ListFiles(user.person_id));
   FileTable table = *shared_table;
-  std::erase_if(table.files,
-                [&](const auto& entry) { return !IsOpenedByKey(*entry.second, user); });
+  for (FilesById* files : {&table.files, &table.internal_files})
+    std::erase_if(*files, [&](const auto& entry) { return !IsOpenedByKey(*entry.second, user); });
   return table;
 }
 
@@ -84,12 +115,11 @@ Result<FileInfo> Library::FindFile(const LibraryUser& user, const std::string& f
   SEQSPLIT_RETURN_IF_ERROR(tables_.ApplyChangeLogs());
   std::unexpected<Error> error = MakeUnknownFileError();
   for (const Matter& owner : owners) {
-    const Result<std::shared_ptr<const FileTable>> table = tables_.LoadTable(owner.id);
-    if (!table) return std::unexpected(table.error());
-    const auto found = (*table)->files.find(file_id);
-    if (found != (*table)->files.end() && IsOpenedByKey(*found->second, user))
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, tables_.LoadTable(owner.id));
+    const auto found = reachable.table->files.find(file_id);
+    if (found != reachable.table->files.end() && IsOpenedByKey(*found->second, user))
       return *found->second;
-    if (!(*table)->is_complete) error = MakeUnreachableFileError();
+    if (!reachable.is_complete) error = MakeUnreachableFileError();
   }
   return error;
 }
@@ -97,16 +127,42 @@ Result<FileInfo> Library::FindFile(const LibraryUser& user, const std::string& f
 Result<std::string> Library::ReadParts(const FileInfo& file,
                                        const std::vector<std::string>& part_ids) {
   Result<std::string> content = ReadBlobParts(client_, file, part_ids);
-  if (content || content.error().code != ErrorCode::kNotFound) return content;
-  SEQSPLIT_ASSIGN_OR_RETURN(const ManifestList list,
-                            ListManifests(client_, file.owner_id, file.id));
-  if (!list.is_complete) return MakeUnreachableFileError();
-  if (std::ranges::count(list.manifests, file.blob_id, &FileInfo::blob_id) == 0)
+  if (content || (content.error().code != ErrorCode::kNotFound &&
+                  content.error().code != ErrorCode::kDataCorrupt))
+    return content;
+  const auto check_existence = [&]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests,
+                              ListAllManifests(client_, file.owner_id, file.id));
+    if (std::ranges::count(manifests, file.blob_id, &FileInfo::blob_id) > 0) return {};
     return MakeUnknownFileError();
-  return MakeError(ErrorCode::kDataCorrupt,
-                   "A part of {} is on no storage node. Merge a backup, or delete the file and "
-                   "upload it again.",
-                   file.id);
+  };
+  SEQSPLIT_RETURN_IF_ERROR(check_existence());
+  if (file.error_code != kDamagedFileErrorCode) {
+    // A store can have had a marker before this node, whose catalog this change brings up to date.
+    SEQSPLIT_RETURN_IF_ERROR(writer_.MarkFileDamaged(file));
+    SEQSPLIT_RETURN_IF_ERROR(check_existence());
+  }
+  return MakeError(ErrorCode::kDataCorrupt, "{}", FormatDamagedFileMessage(file.id));
+}
+
+Result<std::vector<FileInfo>> Library::ListDamagedFiles() {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead marks,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kDamagedFileKeyPrefix}));
+  std::set<std::string> owner_ids;
+  for (const auto& [key, blob_id] : marks.entries) {
+    const size_t offset = std::strlen(kDamagedFileKeyPrefix);
+    if (!blob_id.empty()) owner_ids.insert(key.substr(offset, key.rfind('/') - offset));
+  }
+  std::vector<FileInfo> damaged_files;
+  for (const std::string& owner_id : owner_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, ListReachableFiles(owner_id));
+    for (const FilesById* files : {&reachable.table->files, &reachable.table->internal_files}) {
+      for (const auto& [id, file] : *files) {
+        if (file->error_code == kDamagedFileErrorCode) damaged_files.push_back(*file);
+      }
+    }
+  }
+  return damaged_files;
 }
 
 Result<FileText> Library::ReadText(const FileInfo& file) {
@@ -127,10 +183,34 @@ Status Library::PrepareWrite(const LibraryUser& user, const std::string& owner_i
 
 Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
                                     const FileText& text) {
+  if (IsInternalPurpose(file.purpose)) {
+    return MakeError(ErrorCode::kInvalidArgument, "The purpose '{}' is reserved for the server.",
+                     file.purpose);
+  }
+  file.replaced_blob_ids.clear();
+  return WriteBlob(user, std::move(file), bytes, text);
+}
+
+Result<FileInfo> Library::StoreInternalFile(const LibraryUser& user, FileInfo file,
+                                            std::string_view bytes) {
+  SEQSPLIT_ASSIGN_OR_RETURN(file, WriteBlob(user, std::move(file), bytes, {}));
+  std::ignore = EraseObsoleteFiles(file.owner_id);  // The maintenance thread repeats it.
+  return file;
+}
+
+Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
+                                    const FileText& text) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
-  if (file.id.empty()) file.id = GenerateLibraryId("file-");
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(file.owner_id));
-  file.revision = 0;
+  std::shared_ptr<const FileTable> table;
+  if (file.id.empty()) {
+    file.id = GenerateLibraryId("file-");
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, ListReachableFiles(file.owner_id));
+    table = reachable.table;
+  } else {
+    SEQSPLIT_ASSIGN_OR_RETURN(table, ListFiles(file.owner_id));
+  }
+  const auto obsolete = table->obsolete_files.find(file.id);
+  file.revision = obsolete == table->obsolete_files.end() ? 0 : obsolete->second.file->revision + 1;
   if (const auto found = table->files.find(file.id); found != table->files.end()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, IsBeingWritten(*found->second));
     if (!is_unfinished) {
@@ -140,7 +220,8 @@ Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std:
     }
     file = *found->second;
     ++file.revision;
-  } else if (table->files.size() >= kMaxOwnerFileCount) {
+  } else if (file.replaced_blob_ids.empty() &&
+             table->files.size() + table->internal_files.size() >= kMaxOwnerFileCount) {
     return MakeError(ErrorCode::kLimitExceeded, "A matter or a person can have {} files.",
                      kMaxOwnerFileCount);
   }
@@ -168,32 +249,111 @@ Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string&
                                      const std::function<Status(FileInfo&)>& change) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
-  const auto found = table->files.find(file_id);
-  if (found == table->files.end())
-    return table->is_complete ? MakeUnknownFileError() : MakeUnreachableFileError();
-  const FileInfo& current = *found->second;
-  FileInfo updated = current;
-  SEQSPLIT_RETURN_IF_ERROR(change(updated));
-  // Without a change, the announcement still confirms that of an earlier attempt.
-  SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, updated, [&]() -> Status {
-    if (updated == current) return {};
+  if (!table->files.contains(file_id)) return MakeUnknownFileError();
+  FileInfo file;
+  const auto apply_change = [&]() -> Result<bool> {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests, ListAllManifests(client_, owner_id, file_id));
+    if (manifests.empty()) return MakeUnknownFileError();
+    file = manifests.back();
+    SEQSPLIT_RETURN_IF_ERROR(change(file));
+    return file != manifests.back();
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const bool has_changed, apply_change());
+  if (!has_changed) {
+    // The announcement still confirms the change of an earlier attempt.
+    SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, file, [] { return Status(); }));
+    return file;
+  }
+  const auto write_manifest = [&](int64_t revision) -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(apply_change());
     // The earlier manifest stays, because a running backup can have passed the new one's ID.
-    ++updated.revision;
-    return WriteManifest(client_, updated);
-  }));
-  return updated;
+    file.revision = std::max(revision, file.revision + 1);
+    return writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
+  };
+  SEQSPLIT_RETURN_IF_ERROR(
+      revisions_.RunExclusively(owner_id, file_id, file.revision + 1, write_manifest));
+  return file;
 }
 
 Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
                            const std::string& file_id) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
-  return writer_.DeleteFile(user, owner_id, file_id);
+  if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
+  // Concurrent or repeated uploads can have given the file several blobs.
+  SEQSPLIT_ASSIGN_OR_RETURN(auto files, ListAllManifests(client_, owner_id, file_id));
+  std::erase_if(files, [&](const FileInfo& file) {
+    return IsInternalPurpose(file.purpose) || table->obsolete_files.contains(file.id);
+  });
+  const bool is_found = !files.empty();
+  if (!is_found) files.push_back({.id = file_id});
+  AppendPredecessors(*table, files);
+  SEQSPLIT_RETURN_IF_ERROR(
+      writer_.DeleteFiles(user, owner_id, files, BuildFileContextErasure(owner_id, file_id)));
+  return is_found ? Status() : MakeUnknownFileError();
+}
+
+Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id,
+                            const std::string& file_id, const std::string& successor_id) {
+  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
+  if (!table->files.contains(file_id)) return DeleteFile(user, owner_id, file_id);
+  const auto successor = table->files.find(successor_id);
+  if (successor == table->files.end() || successor_id == file_id) {
+    return MakeError(ErrorCode::kConflict, "The file that replaces {} does not exist here.",
+                     file_id);
+  }
+  // A backup that has the later of two files also has the earlier. So only a later file names
+  // another, and no cycle can make both obsolete.
+  if (successor->second->created_unix_ms <= table->files.at(file_id)->created_unix_ms)
+    return DeleteFile(user, owner_id, file_id);
+  SEQSPLIT_ASSIGN_OR_RETURN(auto replaced_files, ListAllManifests(client_, owner_id, file_id));
+  AppendPredecessors(*table, replaced_files);
+  SEQSPLIT_RETURN_IF_ERROR(UpdateFile(user, owner_id, successor_id, [&](FileInfo& file) {
+    for (const FileInfo& replaced : replaced_files) {
+      if (std::ranges::count(file.replaced_blob_ids, replaced.blob_id) == 0)
+        file.replaced_blob_ids.push_back(replaced.blob_id);
+    }
+    return Status();
+  }));
+  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, {{.id = file_id}},
+                                               BuildFileContextErasure(owner_id, file_id)));
+  std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
+  return {};
+}
+
+Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_id,
+                              const std::vector<FileInfo>& files) {
+  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
+  int64_t unix_ms = ReadWallClockMs();
+  for (const FileInfo& file : files) unix_ms = std::max(unix_ms, file.created_unix_ms);
+  RegistryChange change;
+  for (const FileInfo& file : files) {
+    WriteRegistryCall write = BuildObjectDeletion(file, restore_version, unix_ms);
+    if (std::ranges::count(change.writes, write.key, &WriteRegistryCall::key) == 0)
+      change.writes.push_back(std::move(write));
+  }
+  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
+  std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
+  return {};
+}
+
+Status Library::EraseObsoleteFiles(const std::string& owner_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, ListReachableFiles(owner_id));
+  return writer_.EraseObsoleteFiles(*reachable.table);
 }
 
 Result<LibraryTime> Library::ReadTime() {
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
   return LibraryTime{ReadWallClockMs(), read.cluster_time_ms};
+}
+
+Result<int64_t> Library::ReadRestoreVersion() {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead restores,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kRestoreKeyPrefix}));
+  return FindRestoreVersion(restores.entries, INT64_MAX);
 }
 
 Status Library::RecordActivity(const std::string& matter_id) {
@@ -255,6 +415,10 @@ void Library::RunMaintenance(const std::stop_token& stop_token) {
         std::ignore = EraseExpiredMatters(matters);
         std::ignore = writer_.FinishInterruptedWrites();
       }
+    }
+    if (iteration % kChangePollsPerErasure == 0) {
+      for (const std::string& owner_id : tables_.ListOwnersWithObsoleteFiles())
+        std::ignore = EraseObsoleteFiles(owner_id);
     }
     std::unique_lock lock(listener_mutex_);
     if (has_changed) {

@@ -7,6 +7,7 @@
 #include "library/file_tables.h"
 #include "library/file_writer.h"
 #include "library/matter_registry.h"
+#include "library/revision_allocator.h"
 
 namespace seqsplit {
 
@@ -34,23 +35,30 @@ class Library final : public LibraryReader {
   Result<std::vector<Matter>> ListMatters(const LibraryUser& user) override;
   Result<FileInfo> FindFile(const LibraryUser& user, const std::string& file_id) override;
   Result<std::vector<Matter>> ListAllMatters() override;
+  Result<ReachableFiles> ListReachableFiles(const std::string& owner_id) override;
   Result<std::shared_ptr<const FileTable>> ListFiles(const std::string& owner_id) override;
   Result<FileText> ReadText(const FileInfo& file) override;
   Result<std::string> ReadBytes(const FileInfo& file) override;
   std::shared_ptr<void> WatchChanges(std::function<void()> listener) override;
 
-  // Returns the uploads outside any matter that the key of `user` opens.
+  // Returns the uploads outside any matter that the key of `user` opens. Fails as ListFiles.
   Result<FileTable> ListOwnFiles(const LibraryUser& user);
 
-  // Returns the stored file once two machines have it, and every node lists it. `file` needs
+  // Returns the stored file once it is committed, and every node lists it. `file` needs
   // `owner_id`, which is a matter's or that of `user`, and `name`. Without an `id` it gets a new
   // one. If the owner has that ID already, the stored file is returned unchanged.
-  // `text` is a result of BuildFileText, or empty.
+  // `text` is a result of BuildFileText, or empty. Fails with kInvalidArgument for an internal
+  // purpose.
   Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
                              const FileText& text);
 
+  // The same for a file with an internal purpose, which replaces those in its `replaced_blob_ids`.
+  Result<FileInfo> StoreInternalFile(const LibraryUser& user, FileInfo file,
+                                     std::string_view bytes);
+
   // Applies `change` to the current version of a file. It may set `name`, `attributes_json`,
   // `sync_sources_json`, `text_encoding` and `batch_id`. Fails with kNotFound, or as `change` does.
+  // `change` can be called twice. Concurrent updates of a file are applied one after the other.
   Result<FileInfo> UpdateFile(const LibraryUser& user, const std::string& owner_id,
                               const std::string& file_id,
                               const std::function<Status(FileInfo&)>& change);
@@ -62,17 +70,34 @@ class Library final : public LibraryReader {
   Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
                     const std::string& file_id);
 
+  // As DeleteFile, but a backup, restore or merge keeps `file_id` unless it has the owner's file
+  // `successor_id`. Fails with kConflict if the owner lacks that.
+  Status ReplaceFile(const LibraryUser& user, const std::string& owner_id,
+                     const std::string& file_id, const std::string& successor_id);
+
+  // Deletes the objects of the internal `files` with all their versions; see object_deletions.h.
+  Status DeleteObjects(const LibraryUser& user, const std::string& owner_id,
+                       const std::vector<FileInfo>& files);
+
+  // Returns the files in which a read has found a part to be lost.
+  Result<std::vector<FileInfo>> ListDamagedFiles();
+
   // Restarts the matter's retention period. It must precede each write of a record in the matter.
   Status RecordActivity(const std::string& matter_id);
 
   // Makes every node list all files again.
-  Status AnnounceMerge() { return writer_.AnnounceUnknownChanges(); }
+  Status AnnounceMerge() { return writer_.AnnounceMerge(); }
 
   Result<LibraryTime> ReadTime();
+  Result<int64_t> ReadRestoreVersion();  // 0 if no restore created this cluster.
   ClusterClient& GetClient() { return client_; }
+  RevisionAllocator& GetRevisionAllocator() { return revisions_; }
 
  private:
   Status PrepareWrite(const LibraryUser& user, const std::string& owner_id);
+  Result<FileInfo> WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
+                             const FileText& text);
+  Status EraseObsoleteFiles(const std::string& owner_id);
   Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);
   void RunMaintenance(const std::stop_token& stop_token);
   Status EraseExpiredMatters(const std::vector<MatterEntry>& matters);
@@ -80,6 +105,7 @@ class Library final : public LibraryReader {
   ClusterClient client_;
   FileTables tables_{client_};
   FileWriter writer_;
+  RevisionAllocator revisions_{client_};
   std::mutex listener_mutex_;
   std::list<std::function<void()>> listeners_;
   std::jthread maintenance_thread_;

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
@@ -54,6 +55,17 @@ struct FileText {
   std::vector<std::string> warnings;
 };
 
+// The purposes of the files in which the server keeps its own objects.
+inline constexpr char kReviewPurpose[] = "seqsplit.review";
+inline constexpr char kReviewResultsPurpose[] = "seqsplit.review_results";
+inline constexpr char kChecklistPurpose[] = "seqsplit.checklist";
+inline constexpr char kBatchPurpose[] = "seqsplit.batch";
+
+inline bool IsInternalPurpose(std::string_view purpose) {
+  return purpose == kReviewPurpose || purpose == kReviewResultsPurpose ||
+         purpose == kChecklistPurpose || purpose == kBatchPurpose;
+}
+
 // The bytes and text of an ID never change, and are the same under each of its owners.
 struct FileInfo {
   std::string id;        // "file-" and 24 hexadecimal digits.
@@ -77,7 +89,11 @@ struct FileInfo {
   // The remaining fields locate the file's records.
   std::string blob_id;
   std::string manifest_id;
-  int revision = 0;
+  int64_t restore_version = 0;  // Of the cluster that wrote the manifest. It outranks `revision`.
+  int64_t revision = 0;
+  std::vector<std::string>
+      replaced_blob_ids;       // This file makes the owner's files with them obsolete.
+  std::string incarnation_id;  // Of an internal file; see object_deletions.h.
   int first_readable_rotation = 0;
   std::vector<std::string> byte_part_ids;
   std::vector<std::string> text_part_ids;
@@ -85,10 +101,24 @@ struct FileInfo {
   bool operator==(const FileInfo&) const = default;
 };
 
+using FilesById = std::map<std::string, std::shared_ptr<const FileInfo>>;
+
+struct ObsoleteFile {
+  std::shared_ptr<const FileInfo> file;
+  std::string successor_blob_id;  // Empty if the file is of a deleted object.
+};
+
 // An immutable snapshot of one owner's files.
 struct FileTable {
-  std::map<std::string, std::shared_ptr<const FileInfo>> files;  // By ID.
-  bool is_complete = true;  // False if further files can be on unreachable nodes.
+  FilesById files;
+  FilesById internal_files;                            // No route of files reads or changes these.
+  std::map<std::string, ObsoleteFile> obsolete_files;  // By ID. They await their erasure.
+};
+
+struct ReachableFiles {
+  std::shared_ptr<const FileTable> table;
+  // If false, `table` can lack files, and its attributes can be outdated.
+  bool is_complete = true;
 };
 
 // Every function blocks, and is thread-safe. None may run on the core's thread or on an I/O thread.
@@ -106,7 +136,8 @@ class LibraryReader {
   // Returns the matters of which `user` is a member, newest first.
   virtual Result<std::vector<Matter>> ListMatters(const LibraryUser& user) = 0;
 
-  // Searches the matters of `user`, and then their own uploads. Fails with kNotFound.
+  // Searches the matters of `user`, and then their own uploads. Fails with kNotFound. The result
+  // can be from an incomplete table.
   virtual Result<FileInfo> FindFile(const LibraryUser& user, const std::string& file_id) = 0;
 
   // The functions below check no access.
@@ -115,6 +146,9 @@ class LibraryReader {
   virtual Result<std::vector<Matter>> ListAllMatters() = 0;
 
   // Returns the same pointer, without a network round trip, until a file of `owner_id` changes.
+  virtual Result<ReachableFiles> ListReachableFiles(const std::string& owner_id) = 0;
+
+  // The same, but fails with kUnavailable unless the table is complete.
   virtual Result<std::shared_ptr<const FileTable>> ListFiles(const std::string& owner_id) = 0;
 
   // Both fail with kNotFound if `file` has been deleted.

@@ -25,7 +25,7 @@ class ArchiveSource final : public MergeSource {
     SourceDescription description{path_, temporary_directory_, /*is_archive=*/true};
     const auto visit = [&](wire::ArchiveEntry& entry) -> Status {
       if (entry.has_record()) {
-        handle_summary(entry.record().metadata(), entry.record().tokens_size(),
+        handle_summary(entry.record().metadata(), &entry.record(),
                        /*is_committed=*/true);
       } else if (entry.has_catalog_entry()) {
         description.entries.push_back(std::move(*entry.mutable_catalog_entry()));

@@ -125,14 +125,14 @@ class DirectorySource final : public MergeSource {
     for (const wire::RecordSummary& summary : snapshot.records) {
       const std::string& response_id = summary.metadata().response_id();
       if (summary.is_released()) {
-        handle_summary(summary.metadata(), std::nullopt, ProvesCommit(summary));
+        handle_summary(summary.metadata(), nullptr, ProvesCommit(summary));
       } else if (const Result<wire::RecordCopy> record = ReadRecord(response_id)) {
         intact_copies_.emplace_back(response_id, record->tokens_size());
-        handle_summary(summary.metadata(), record->tokens_size(), /*is_committed=*/true);
+        handle_summary(summary.metadata(), &*record, /*is_committed=*/true);
       } else if (record.error().code == ErrorCode::kDataCorrupt) {
         description.damage_descriptions.push_back(
             fmt::format("the copy of {} is damaged", response_id));
-        handle_summary(summary.metadata(), std::nullopt, /*is_committed=*/true);
+        handle_summary(summary.metadata(), nullptr, /*is_committed=*/true);
       } else {
         return std::unexpected(record.error());
       }

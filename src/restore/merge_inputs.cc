@@ -42,13 +42,18 @@ Result<std::set<fs::path>> FindSourcePaths(const fs::path& root) {
        entry.increment(error)) {
     const fs::path& path = entry->path();
     if (path.filename() == "lost+found") entry.disable_recursion_pending();
-    bool is_source = false;
-    if (entry->is_directory(error)) {
+    // An empty or damaged archive has only its name, and its reader has to refuse it.
+    std::error_code ignored;
+    bool is_source = path.extension() == ".backup";
+    if (entry->is_directory(ignored)) {
       is_source = IsNodeDirectory(path);
-    } else if (entry->is_regular_file(error) && path.extension() != ".partial") {
+    } else if (!is_source && entry->is_regular_file(ignored) && path.extension() != ".partial") {
       SEQSPLIT_ASSIGN_OR_RETURN(is_source, HasArchiveSignature(path));
     }
-    if (is_source) paths.insert(fs::canonical(path, error));
+    if (!is_source) continue;
+    paths.insert(fs::canonical(path, error));
+    if (error)
+      return MakeError(ErrorCode::kNotFound, "cannot open {}: {}", path.string(), error.message());
   }
   if (error) {
     return MakeError(ErrorCode::kIoFailure, "cannot list all of {}: {}", root.string(),
@@ -156,6 +161,7 @@ Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options
   std::ranges::stable_sort(result->inputs_, std::greater(), [](const Input& input) {
     return std::pair(input.restore_version, input.description.cluster_time_ms);
   });
+  for (const Input& input : result->inputs_) result->files_.AddEntries(input.description.entries);
   const auto has_catalog = [](const Input& input) { return !input.description.entries.empty(); };
   if (!result->records_.empty() || std::ranges::any_of(result->inputs_, has_catalog)) return result;
   return MakeError(ErrorCode::kNotFound,
@@ -174,8 +180,8 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
   Input& input = inputs_[index];
   input.source = fs::is_directory(path) ? CreateDirectorySource(path, directory)
                                         : CreateArchiveSource(path, options_.passphrase, directory);
-  const auto index_record = [&](const wire::RecordMetadata& metadata,
-                                std::optional<int> token_count, bool is_committed) {
+  const auto index_record = [&](const wire::RecordMetadata& metadata, const wire::RecordCopy* copy,
+                                bool is_committed) {
     if (metadata.is_temporary()) return;
     const std::lock_guard lock(scan_mutex_);
     IndexedRecord& record = records_[metadata.response_id()];
@@ -186,8 +192,9 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
     MergeActivityTime(metadata, merged);
     record.metadata = merged.SerializeAsString();
     record.is_committed |= is_committed;
-    if (!token_count || *token_count <= record.token_count) return;
-    record.token_count = *token_count;
+    if (copy == nullptr || copy->tokens_size() <= record.token_count) return;
+    files_.AddRecord(*copy);
+    record.token_count = copy->tokens_size();
     record.source = input.source.get();
   };
   SEQSPLIT_ASSIGN_OR_RETURN(input.description, input.source->ScanContents(index_record));
@@ -212,14 +219,37 @@ Status MergeInputs::VisitBatches(const BatchHandler& visit) {
     }
     SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
     for (const wire::CatalogEntry& entry : entries) {
-      if (IsInFirstBatch(entry) || entry.kind() == wire::CatalogEntry::CANCELLATION) continue;
+      if (IsInFirstBatch(entry) || entry.kind() == wire::CatalogEntry::CANCELLATION ||
+          ParseSuccessorKey(entry))
+        continue;
       SEQSPLIT_RETURN_IF_ERROR(writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
     }
     SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteVocabularies(writer));
   SEQSPLIT_RETURN_IF_ERROR(WriteRecords(writer));
+  SEQSPLIT_RETURN_IF_ERROR(WriteReplacements(writer));
   return writer.WaitForVisit();
+}
+
+Status MergeInputs::WriteReplacements(BatchWriter& writer) {
+  for (const Input& input : inputs_) {
+    for (const wire::CatalogEntry& entry : input.description.entries) {
+      if (!ParseSuccessorKey(entry) || !files_.IsReplacementApplicable(entry.key())) continue;
+      SEQSPLIT_RETURN_IF_ERROR(writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
+    }
+    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+  }
+  return {};
+}
+
+void MergeInputs::ReportOmittedRecord(const std::string& response_id) {
+  const std::string description = files_.DescribeFile(response_id);
+  if (description.empty() || !reported_files_.insert(description).second) return;
+  options_.report(
+      fmt::format("Warning: {} is left out, because the inputs lack a part of it. If another node "
+                  "has that, merge both directories in one command.",
+                  description));
 }
 
 Status MergeInputs::WriteVocabularies(BatchWriter& writer) const {
@@ -252,15 +282,17 @@ Status MergeInputs::WriteRecords(BatchWriter& writer) {
       if (marker.value().empty()) marker = entry;
     }
   }
+  std::map<const Input*, std::vector<wire::RecordCopy>> manifests;
   size_t visited_count = 0;
   auto report_time = std::chrono::steady_clock::now() + kProgressInterval;
   for (const Input& input : inputs_) {
     const auto is_selected = [&](const std::string& response_id, int token_count) {
       const auto record = records_.find(response_id);
       return record != records_.end() && record->second.source == input.source.get() &&
-             record->second.token_count == token_count;
+             record->second.token_count == token_count &&
+             files_.ClassifyRecord(response_id) != FileIndex::RecordRole::kReplaced;
     };
-    const auto write_record = [&](wire::RecordCopy copy) {
+    const auto write_record = [&](wire::RecordCopy copy) -> Status {
       IndexedRecord& record = records_.at(copy.metadata().response_id());
       record.source = nullptr;
       wire::RecordMetadata merged;
@@ -276,12 +308,23 @@ Status MergeInputs::WriteRecords(BatchWriter& writer) {
         report_time = now + kProgressInterval;
         options_.report(fmt::format("Merged {} of {} records.", visited_count, records_.size()));
       }
+      const FileIndex::RecordRole role = files_.ClassifyRecord(merged.response_id());
+      if (role == FileIndex::RecordRole::kManifest) {
+        manifests[&input].push_back(std::move(copy));
+        return {};
+      }
+      if (role == FileIndex::RecordRole::kPartial)
+        writer.GetBatch().add_partial_file_record_ids(merged.response_id());
       return writer.FlushIfFull(input, *writer.GetBatch().add_records() = std::move(copy));
     };
     SEQSPLIT_RETURN_IF_ERROR(input.source->VisitRecords(is_selected, write_record));
     SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
   }
   for (const Input& input : inputs_) {
+    for (wire::RecordCopy& manifest : manifests[&input]) {
+      SEQSPLIT_RETURN_IF_ERROR(
+          writer.FlushIfFull(input, *writer.GetBatch().add_records() = std::move(manifest)));
+    }
     for (const auto& [id, marker] : std::exchange(cancellations[input.restore_version], {}))
       SEQSPLIT_RETURN_IF_ERROR(
           writer.FlushIfFull(input, *writer.GetBatch().add_entries() = marker));

@@ -6,10 +6,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/merge.pb.h"
+#include "restore/file_index.h"
 #include "restore/merge_source.h"
 
 namespace seqsplit {
@@ -27,7 +29,8 @@ struct MergeInputOptions {
 void EraseTemporaryDirectory(const std::filesystem::path& directory);
 
 // The verified inputs of a restore or a merge. Memory holds their catalogs and the metadata of each
-// record, and no more than two batches of headers and tokens. Not thread-safe.
+// record, the manifests of files, and no more than two batches of headers and tokens. Not
+// thread-safe.
 class MergeInputs {
  public:
   using BatchHandler = std::function<Status(wire::MergeBatch batch)>;
@@ -51,6 +54,10 @@ class MergeInputs {
   // `visit` runs on another thread, for one batch at a time. Call this once.
   Status VisitBatches(const BatchHandler& visit);
 
+  // Warns if the record, one of a batch's `partial_file_record_ids`, is a manifest. Only `visit`
+  // may call this.
+  void ReportOmittedRecord(const std::string& response_id);
+
   // Returns the records that an input knows of, and that no input has an intact copy of.
   std::vector<wire::RecordMetadata> ListRecordsWithoutCopy() const;
 
@@ -70,12 +77,15 @@ class MergeInputs {
   Status ScanInput(const std::filesystem::path& path, size_t index);
   Status WriteVocabularies(BatchWriter& writer) const;
   Status WriteRecords(BatchWriter& writer);
+  Status WriteReplacements(BatchWriter& writer);
 
   const MergeInputOptions options_;
   const std::filesystem::path temporary_directory_;
   std::vector<Input> inputs_;
   std::mutex scan_mutex_;                         // Guards `records_` while the inputs are scanned.
   std::map<std::string, IndexedRecord> records_;  // By response ID.
+  FileIndex files_;                               // Guarded likewise.
+  std::set<std::string> reported_files_;
 };
 
 }  // namespace seqsplit

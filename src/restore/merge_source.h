@@ -30,10 +30,10 @@ struct SourceDescription {
 // An archive, or a stopped node's directory of any release. It is never modified. Not thread-safe.
 class MergeSource {
  public:
-  // Receives the token count of an intact copy. Without one, the summary only has key votes, and
-  // `is_committed` tells whether it proves that the record has existed.
+  // `copy` is an intact one, or null. The summary then only has key votes, and `is_committed` tells
+  // whether it proves that the record has existed.
   using SummaryHandler = std::function<void(const wire::RecordMetadata& metadata,
-                                            std::optional<int> token_count, bool is_committed)>;
+                                            const wire::RecordCopy* copy, bool is_committed)>;
   using RecordFilter = std::function<bool(const std::string& response_id, int token_count)>;
   using RecordHandler = std::function<Status(wire::RecordCopy record)>;
 

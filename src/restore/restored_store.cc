@@ -220,8 +220,12 @@ Result<RestoreSummary> WriteRestoredStore(MergeInputs& inputs, const NewCluster&
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<RecordStore> store, RecordStore::Open(directory));
   StoreBuilder builder(*store, directory, BuildRestoredState(inputs, cluster), cluster.unix_ms,
                        ComputeMinRestoreVersion(inputs, cluster.unix_ms));
-  SEQSPLIT_RETURN_IF_ERROR(
-      inputs.VisitBatches(std::bind_front(&StoreBuilder::ApplyBatch, &builder)));
+  SEQSPLIT_RETURN_IF_ERROR(inputs.VisitBatches([&](wire::MergeBatch batch) {
+    const auto is_omitted = [](const wire::RecordMetadata&) { return true; };
+    for (const std::string& id : RemovePartialFileRecords(is_omitted, batch))
+      inputs.ReportOmittedRecord(id);
+    return builder.ApplyBatch(std::move(batch));
+  }));
   return builder.FinishStore(inputs, cluster);
 }
 

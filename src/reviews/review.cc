@@ -58,6 +58,7 @@ json FormatReview(const Review& review, const ReviewResults& results) {
   json object = {{"id", review.id},
                  {"object", "review"},
                  {"name", review.name},
+                 {"revision", review.revision},
                  {"documents", json::array()},
                  {"results", json::array()}};
   bool is_complete = is_table || results.contains(kAnswerResultId);

@@ -49,6 +49,7 @@ struct Review {
   std::string question;
   std::vector<DocumentSection> sections;
   int context_token_limit = 0;  // At the creation, so that every run makes the same requests.
+  int64_t revision = 0;         // Of the definition. Its file has it as an attribute.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewDocument, id, name, file_id, text, warnings)

@@ -1,6 +1,13 @@
 #include "reviews/review_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/json_structure.h"
+#include "library/object_deletions.h"
 
 namespace seqsplit {
 namespace {
@@ -8,27 +15,81 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxResultFileCount = 8;
-constexpr int kMaxReadAttemptCount = 4;
+constexpr int kMaxReadAttemptCount = 16;
+constexpr std::chrono::milliseconds kReadRetryInterval(20);
+constexpr int kMaxStoredDepth = 32;
+// The results of the largest table have about half as many.
+constexpr int kMaxStoredValueCount = 2'000'000;
+// Set in a result that a merge of result files has taken from its original file.
+constexpr char kRestoreVersionField[] = "restore_version";
 
-int GetRevision(const FileInfo& file) {
-  const json revision = json::parse(file.attributes_json).value("revision", json());
-  return revision.is_number_integer() ? revision.get<int>() : 0;
+int64_t GetInteger(const json& object, const char* name) {
+  constexpr int64_t kLimit = int64_t{1} << 52;
+  const auto value = object.find(name);
+  if (value == object.end() || !value->is_number_integer()) return 0;
+  return std::clamp<int64_t>(value->get<int64_t>(), 0, kLimit);
 }
 
-// A concurrent change can delete a file between its listing and its read.
-template <typename Function>
-auto RetryIfNotFound(Function read) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    auto result = read();
-    if (result || result.error().code != ErrorCode::kNotFound ||
-        attempt_count == kMaxReadAttemptCount)
-      return result;
-  }
+int64_t GetRevision(const FileInfo& file) {
+  return GetInteger(json::parse(file.attributes_json), "revision");
 }
 
-std::unexpected<Error> MakeAbsenceError(bool is_list_complete, std::string_view id) {
-  if (is_list_complete) return MakeError(ErrorCode::kNotFound, "'{}' was not found.", id);
-  return MakeError(ErrorCode::kUnavailable, "'{}' can be on machines that are unreachable.", id);
+auto GetDefinitionOrder(const FileInfo& file) {
+  return std::tuple(file.restore_version, GetRevision(file), file.id);
+}
+
+void MergeResult(const std::string& id, json result, ReviewResults& results) {
+  const auto get_order = [](const json& value) {
+    return std::pair(GetInteger(value, kRestoreVersionField), GetInteger(value, "revision"));
+  };
+  json& current = results[id];
+  if (current.is_null() || get_order(result) > get_order(current)) current = std::move(result);
+}
+
+// Release 0.3.0 stored any upload with an internal purpose, so the next functions trust no file.
+
+// Returns null unless `bytes` is a JSON object within the limits.
+json ParseStoredObject(const std::string& bytes) {
+  if (ClassifyJsonStructure(bytes, kMaxStoredDepth, kMaxStoredValueCount) !=
+      JsonStructure::kWithinLimits)
+    return nullptr;
+  json object = json::parse(bytes, nullptr, /*allow_exceptions=*/false);
+  return object.is_object() ? std::move(object) : json();
+}
+
+bool IsValidDefinition(const json& definition) try {
+  const Review review = definition.get<Review>();  // A checklist has a review's name and columns.
+  return definition.at("name").is_string() && definition.at("columns").is_array() &&
+         std::ranges::all_of(review.sections, [&](const DocumentSection& section) {
+           return section.document_index < review.documents.size();
+         });
+} catch (const json::exception&) {
+  return false;
+}
+
+bool IsValidResult(const json& result) {
+  if (!result.is_object()) return false;
+  const auto is_absent_or_string = [&](const char* name) {
+    return !result.contains(name) || result.at(name).is_string();
+  };
+  const json verdict = result.value("verdict", json());
+  return std::ranges::all_of(std::array{"type", "status", "error", "person_name", "text", "label"},
+                             is_absent_or_string) &&
+         (verdict.is_null() || verdict.is_string()) &&
+         result.value("closest_passage", json::object()).is_object();
+}
+
+void LogInvalidFile(const FileInfo& file) {
+  spdlog::warn("{} of {} is no valid {} and is ignored", file.id, file.owner_id, file.purpose);
+}
+
+std::unexpected<Error> MakeAbsenceError(std::string_view id) {
+  return MakeError(ErrorCode::kNotFound, "'{}' was not found.", id);
+}
+
+std::unexpected<Error> MakeContentionError(std::string_view id) {
+  return MakeError(ErrorCode::kUnavailable, "'{}' was changed during each of {} reads. Try again.",
+                   id, kMaxReadAttemptCount);
 }
 
 }  // namespace
@@ -43,104 +104,186 @@ Result<std::vector<FileInfo>> ReviewStore::ListFiles(std::string_view purpose,
                                                      const std::string& id) const {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable());
   std::vector<FileInfo> files;
-  for (const auto& [file_id, file] : table->files) {
+  for (const auto& [file_id, file] : table->internal_files) {
     if (file->purpose == purpose && file->name == id) files.push_back(*file);
+  }
+  if (purpose != kReviewResultsPurpose)
+    std::ranges::sort(files, std::greater(), GetDefinitionOrder);
+  return files;
+}
+
+Result<std::map<std::string, FileInfo>> ReviewStore::ListDefinitions(
+    std::string_view purpose) const {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable());
+  std::map<std::string, FileInfo> files;
+  for (const auto& [file_id, file] : table->internal_files) {
+    if (file->purpose != purpose) continue;
+    FileInfo& current = files.try_emplace(file->name, *file).first->second;
+    if (GetDefinitionOrder(*file) > GetDefinitionOrder(current)) current = *file;
   }
   return files;
 }
 
-Result<ReviewStore::Listing> ReviewStore::ListDefinitions(std::string_view purpose) const {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable());
-  Listing listing{.is_complete = table->is_complete};
-  for (const auto& [file_id, file] : table->files) {
-    if (file->purpose != purpose) continue;
-    FileInfo& current = listing.files.try_emplace(file->name, *file).first->second;
-    if (GetRevision(*file) >= GetRevision(current)) current = *file;
-  }
-  return listing;
-}
-
-Result<json> ReviewStore::ReadDefinition(std::string_view purpose, const std::string& id) const {
-  return RetryIfNotFound([&]() -> Result<json> {
-    SEQSPLIT_ASSIGN_OR_RETURN(const Listing listing, ListDefinitions(purpose));
-    if (!listing.files.contains(id)) return MakeAbsenceError(listing.is_complete, id);
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library_.ReadBytes(listing.files.at(id)));
-    json definition = json::parse(bytes, nullptr, /*allow_exceptions=*/false);
-    if (!definition.is_object())
-      return MakeError(ErrorCode::kDataCorrupt, "The file of '{}' is no JSON object.", id);
-    definition["id"] = id;
-    return definition;
-  });
-}
-
-Status ReviewStore::WriteDefinition(std::string_view purpose, const json& definition) const {
-  const std::string id = definition.at("id");
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> replaced_files, ListFiles(purpose, id));
-  int revision = 0;
-  for (const FileInfo& file : replaced_files) revision = std::max(revision, GetRevision(file) + 1);
-  const json attributes = {{"name", definition.at("name")}, {"revision", revision}};
-  const FileInfo file{.owner_id = owner_id_,
-                      .name = id,
-                      .purpose = std::string(purpose),
-                      .attributes_json = attributes.dump()};
-  SEQSPLIT_RETURN_IF_ERROR(library_.StoreFile(user_, file, definition.dump(), {}));
-  return DeleteListedFiles(replaced_files);
-}
-
-Status ReviewStore::MergeResultFiles(const std::vector<FileInfo>& files,
-                                     ReviewResults& results) const {
-  for (const FileInfo& file : files) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library_.ReadBytes(file));
-    for (auto& [id, result] : json::parse(bytes).get<ReviewResults>()) {
-      json& current = results[id];
-      if (current.is_null() || result.value("revision", 0) > current.value("revision", 0))
-        current = std::move(result);
+Result<StoredDefinition> ReviewStore::ReadDefinition(std::string_view purpose,
+                                                     const std::string& id) const {
+  for (int attempt_count = 0; attempt_count < kMaxReadAttemptCount; ++attempt_count) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, ListFiles(purpose, id));
+    auto file = files.begin();
+    for (; file != files.end(); ++file) {
+      const Result<std::string> bytes = library_.ReadBytes(*file);
+      if (!bytes && bytes.error().code == ErrorCode::kNotFound) break;  // It was replaced.
+      if (!bytes) return std::unexpected(bytes.error());
+      json content = ParseStoredObject(*bytes);
+      if (IsValidDefinition(content)) {
+        content["id"] = id;
+        return StoredDefinition{std::move(content), GetRevision(*file)};
+      }
+      LogInvalidFile(*file);
     }
+    if (file == files.end()) return MakeAbsenceError(id);
+    std::this_thread::sleep_for(kReadRetryInterval);
+  }
+  return MakeContentionError(id);
+}
+
+Result<StoredDefinition> ReviewStore::WriteDefinition(
+    std::string_view purpose, const std::string& id, std::optional<int64_t> expected_revision,
+    const DefinitionBuilder& build_definition) const {
+  StoredDefinition next;
+  const auto write_file = [&](int64_t revision) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> replaced_files, ListFiles(purpose, id));
+    const Result<StoredDefinition> current = ReadDefinition(purpose, id);
+    if (!current && current.error().code != ErrorCode::kNotFound &&
+        current.error().code != ErrorCode::kDataCorrupt)
+      return std::unexpected(current.error());
+    Result<json> content = build_definition(current ? &*current : nullptr);
+    // An equal definition is written again, because its first write can be unconfirmed.
+    const bool is_repeat = content && current && *content == current->content;
+    if (expected_revision && !is_repeat && (!current || current->revision != *expected_revision)) {
+      return MakeError(ErrorCode::kConflict,
+                       "'{}' was changed or deleted after revision {}. Read it again.", id,
+                       *expected_revision);
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(next.content, std::move(content));
+    next.revision = revision;
+    FileInfo file{.owner_id = owner_id_, .name = id, .purpose = std::string(purpose)};
+    for (const FileInfo& replaced : replaced_files) {
+      file.replaced_blob_ids.push_back(replaced.blob_id);
+      next.revision = std::max(next.revision, GetRevision(replaced) + 1);
+    }
+    file.incarnation_id = replaced_files.empty() ? EncodeHex(GenerateRandomBytes(8))
+                                                 : replaced_files.front().incarnation_id;
+    file.attributes_json =
+        json{{"name", next.content.at("name")}, {"revision", next.revision}}.dump();
+    SEQSPLIT_RETURN_IF_ERROR(library_.StoreInternalFile(user_, file, next.content.dump()));
+    return {};
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, ListFiles(purpose, id));
+  SEQSPLIT_RETURN_IF_ERROR(library_.GetRevisionAllocator().RunExclusively(
+      owner_id_, id, files.empty() ? 0 : GetRevision(files.front()) + 1, write_file));
+  return next;
+}
+
+Status ReviewStore::DeleteDefinition(std::string_view purpose, const std::string& id) const {
+  const auto delete_files = [&](int64_t /*revision*/) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(std::vector<FileInfo> files, ListFiles(purpose, id));
+    if (purpose == kReviewPurpose) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto result_files, ListFiles(kReviewResultsPurpose, id));
+      files.insert(files.end(), result_files.begin(), result_files.end());
+    }
+    if (!files.empty()) return library_.DeleteObjects(user_, owner_id_, files);
+    const std::string key_prefix = FormatObjectDeletionPrefix(
+        {.owner_id = owner_id_, .name = id, .purpose = std::string(purpose)});
+    // This change confirms the deletion of an earlier attempt.
+    return library_.GetClient().ChangeRegistry(
+        nullptr, [=](const RegistryReader& read_registry) -> Result<RegistryChange> {
+          if (read_registry(key_prefix).empty()) return MakeAbsenceError(id);
+          return RegistryChange();
+        });
+  };
+  return library_.GetRevisionAllocator().RunExclusively(owner_id_, id, 0, delete_files);
+}
+
+Status ReviewStore::MergeResultFile(const FileInfo& file, ReviewResults& results) const {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library_.ReadBytes(file));
+  json object = ParseStoredObject(bytes);
+  if (object.is_null() || !std::ranges::all_of(object, IsValidResult)) {
+    LogInvalidFile(file);
+    return {};
+  }
+  for (auto& [id, result] : object.get_ref<json::object_t&>()) {
+    if (!result.contains(kRestoreVersionField) ||
+        GetInteger(result, kRestoreVersionField) > file.restore_version)
+      result[kRestoreVersionField] = file.restore_version;
+    MergeResult(id, std::move(result), results);
   }
   return {};
 }
 
+// A file that a concurrent change has replaced is contained in its successor, so each attempt reads
+// only the new files.
 Result<ReviewResults> ReviewStore::ReadResults(const std::string& review_id) const {
-  return RetryIfNotFound([&]() -> Result<ReviewResults> {
+  ReviewResults results;
+  std::set<std::string> merged_file_ids;
+  for (int attempt_count = 0; attempt_count < kMaxReadAttemptCount; ++attempt_count) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListFiles(kReviewResultsPurpose, review_id));
-    ReviewResults results;
-    SEQSPLIT_RETURN_IF_ERROR(MergeResultFiles(files, results));
-    return results;
-  });
+    bool has_replaced_file = false;
+    for (const FileInfo& file : files) {
+      if (merged_file_ids.contains(file.id)) continue;
+      const Status status = MergeResultFile(file, results);
+      has_replaced_file = !status && status.error().code == ErrorCode::kNotFound;
+      if (has_replaced_file) break;
+      SEQSPLIT_RETURN_IF_ERROR(status);
+      merged_file_ids.insert(file.id);
+    }
+    if (!has_replaced_file) {
+      for (auto& [id, result] : results) result.erase(kRestoreVersionField);
+      return results;
+    }
+    std::this_thread::sleep_for(kReadRetryInterval);
+  }
+  return MakeContentionError(review_id);
 }
 
 Status ReviewStore::AddResults(const std::string& review_id, ReviewResults results) const {
-  SEQSPLIT_ASSIGN_OR_RETURN(auto merged_files, ListFiles(kReviewResultsPurpose, review_id));
-  if (merged_files.size() < kMaxResultFileCount || !MergeResultFiles(merged_files, results))
-    merged_files.clear();
-  const FileInfo file{.owner_id = owner_id_, .name = review_id, .purpose = kReviewResultsPurpose};
-  SEQSPLIT_RETURN_IF_ERROR(library_.StoreFile(user_, file, json(results).dump(), {}));
-  SEQSPLIT_ASSIGN_OR_RETURN(const Listing listing, ListDefinitions(kReviewPurpose));
-  if (listing.files.contains(review_id) || !listing.is_complete)
-    return DeleteListedFiles(merged_files);
-  SEQSPLIT_RETURN_IF_ERROR(DeleteFiles(kReviewResultsPurpose, review_id));
-  return MakeAbsenceError(/*is_list_complete=*/true, review_id);
-}
-
-Status ReviewStore::DeleteListedFiles(const std::vector<FileInfo>& files) const {
-  for (const FileInfo& file : files) {
-    Status status = library_.DeleteFile(user_, owner_id_, file.id);
-    if (!status && status.error().code != ErrorCode::kNotFound) return status;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto definitions, ListFiles(kReviewPurpose, review_id));
+  if (definitions.empty()) return MakeAbsenceError(review_id);
+  FileInfo file{.owner_id = owner_id_, .name = review_id, .purpose = kReviewResultsPurpose};
+  file.incarnation_id = definitions.front().incarnation_id;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto result_files, ListFiles(kReviewResultsPurpose, review_id));
+  if (result_files.size() >= kMaxResultFileCount) {
+    ReviewResults merged_results;
+    for (const FileInfo& merged : result_files) {
+      if (MergeResultFile(merged, merged_results)) file.replaced_blob_ids.push_back(merged.blob_id);
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, library_.ReadRestoreVersion());
+    for (auto& [id, result] : results) {
+      result[kRestoreVersionField] = restore_version;
+      MergeResult(id, std::move(result), merged_results);
+    }
+    results = std::move(merged_results);
   }
-  return {};
+  SEQSPLIT_RETURN_IF_ERROR(library_.StoreInternalFile(user_, file, json(results).dump()));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto later_definitions, ListFiles(kReviewPurpose, review_id));
+  return later_definitions.empty() ? MakeAbsenceError(review_id) : Status();
 }
 
-Status ReviewStore::DeleteFiles(std::string_view purpose, const std::string& id) const {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable());
-  if (!table->is_complete) return MakeAbsenceError(/*is_list_complete=*/false, id);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, ListFiles(purpose, id));
-  return DeleteListedFiles(files);
+Result<json> ReviewStore::AddRevisedResult(const std::string& review_id, json result) const {
+  const std::string id = result.at("id");
+  // Release 0.3.0 and earlier clusters allocated their revisions elsewhere.
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, ReadResults(review_id));
+  const int64_t min_revision =
+      results.contains(id) ? GetInteger(results.at(id), "revision") + 1 : 1;
+  SEQSPLIT_ASSIGN_OR_RETURN(result["revision"], library_.GetRevisionAllocator().AllocateRevision(
+                                                    owner_id_, min_revision));
+  SEQSPLIT_RETURN_IF_ERROR(AddResults(review_id, {{id, result}}));
+  return result;
 }
 
 Result<FileInfo> ReviewStore::FindDocumentFile(const std::string& file_id) const {
   if (owner_id_ == user_.person_id) return library_.FindFile(user_, file_id);
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable());
-  if (!table->files.contains(file_id)) return MakeAbsenceError(table->is_complete, file_id);
+  if (!table->files.contains(file_id)) return MakeAbsenceError(file_id);
   return *table->files.at(file_id);
 }
 

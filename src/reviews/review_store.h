@@ -1,17 +1,21 @@
 #pragma once
 
-// Stores reviews and checklists as application files of the library. A file's name is the ID of its
-// review or checklist. Files are immutable, so a change writes a new one and deletes those that it
-// replaces. Every function blocks, as Library's do.
+// Stores reviews and checklists as internal files of the library. A file's name is the ID of its
+// review or checklist. Files are immutable, so a change writes a new one, which names those that it
+// replaces. Every function blocks, as Library's do, and fails with kUnavailable unless the owner's
+// list of files is complete.
+
+#include <optional>
 
 #include "library/library.h"
 #include "reviews/review.h"
 
 namespace seqsplit {
 
-inline constexpr char kReviewPurpose[] = "seqsplit.review";
-inline constexpr char kReviewResultsPurpose[] = "seqsplit.review_results";
-inline constexpr char kChecklistPurpose[] = "seqsplit.checklist";
+struct StoredDefinition {
+  nlohmann::json content;  // Has an "id" and a "name".
+  int64_t revision = 0;
+};
 
 class ReviewStore {
  public:
@@ -19,26 +23,35 @@ class ReviewStore {
   ReviewStore(Library& library, LibraryUser user, std::string owner_id)
       : library_(library), user_(std::move(user)), owner_id_(std::move(owner_id)) {}
 
-  struct Listing {
-    std::map<std::string, FileInfo> files;  // The current definition of each ID.
-    bool is_complete = true;
-  };
-  Result<Listing> ListDefinitions(std::string_view purpose) const;
+  // Returns the file of the current definition of each ID.
+  Result<std::map<std::string, FileInfo>> ListDefinitions(std::string_view purpose) const;
 
   // Returns the current definition of `id`. Fails with kNotFound.
-  Result<nlohmann::json> ReadDefinition(std::string_view purpose, const std::string& id) const;
+  Result<StoredDefinition> ReadDefinition(std::string_view purpose, const std::string& id) const;
 
-  // Creates or replaces the definition with the "id" of `definition`. Its "name" becomes an
-  // attribute of the file.
-  Status WriteDefinition(std::string_view purpose, const nlohmann::json& definition) const;
+  // Returns the next definition from the current one, which is null if there is none.
+  using DefinitionBuilder = std::function<Result<nlohmann::json>(const StoredDefinition*)>;
+
+  // Creates or replaces the definition of `id`, while no other change of it runs. Fails with
+  // kConflict if the current one differs from the result and from any `expected_revision`.
+  Result<StoredDefinition> WriteDefinition(std::string_view purpose, const std::string& id,
+                                           std::optional<int64_t> expected_revision,
+                                           const DefinitionBuilder& build_definition) const;
+
+  // Deletes a review with its results, or a checklist. A repeat succeeds. Fails with kNotFound if
+  // the owner has never had `id`.
+  Status DeleteDefinition(std::string_view purpose, const std::string& id) const;
 
   Result<ReviewResults> ReadResults(const std::string& review_id) const;
 
-  // Adds `results`, also while another node adds others. Of two with one ID, the higher "revision"
-  // remains. Fails with kNotFound, and leaves nothing, if the review has been deleted.
+  // Adds `results`, also while another node adds others. Of two with one ID, that of the later
+  // cluster remains, and then the one with the higher "revision". Fails with kNotFound if the
+  // review has been deleted.
   Status AddResults(const std::string& review_id, ReviewResults results) const;
 
-  Status DeleteFiles(std::string_view purpose, const std::string& id) const;
+  // Adds `result` with a "revision" that exceeds all earlier ones of its "id", and returns it.
+  Result<nlohmann::json> AddRevisedResult(const std::string& review_id,
+                                          nlohmann::json result) const;
 
   // Returns a file that a review of this owner may read. For a matter, it is one of that matter's,
   // because all members see the results.
@@ -46,9 +59,9 @@ class ReviewStore {
 
  private:
   Result<std::shared_ptr<const FileTable>> ReadFileTable() const;
+  // Returns the latest definition first.
   Result<std::vector<FileInfo>> ListFiles(std::string_view purpose, const std::string& id) const;
-  Status DeleteListedFiles(const std::vector<FileInfo>& files) const;
-  Status MergeResultFiles(const std::vector<FileInfo>& files, ReviewResults& results) const;
+  Status MergeResultFile(const FileInfo& file, ReviewResults& results) const;
 
   Library& library_;
   LibraryUser user_;

@@ -113,9 +113,10 @@ Result<ContextPrefetcher::Share> ContextPrefetcher::ListDocuments(const NodeStat
   std::vector<Document> documents;
   bool is_complete = true;
   for (const Matter& matter : matters) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, dependencies_.library.ListFiles(matter.id));
-    is_complete = is_complete && table->is_complete;
-    for (const auto& [id, file] : table->files) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable,
+                              dependencies_.library.ListReachableFiles(matter.id));
+    is_complete = is_complete && reachable.is_complete;
+    for (const auto& [id, file] : reachable.table->files) {
       if (file->token_count >= kMinTokenCount && file->token_count < max_token_count &&
           DrawNode(
               state.storage_nodes, id, [](const NodeId&) { return 1.0; }) ==
@@ -187,8 +188,8 @@ Status ContextPrefetcher::PrefillDocument(const FileInfo& file, const std::strin
         if (std::holds_alternative<PrefillCompleted>(event)) promise->set_value({});
       });
   while (outcome.wait_for(4 * kBusyInterval) != std::future_status::ready) {
-    const auto table = dependencies_.library.ListFiles(file.owner_id);
-    const bool is_deleted = table && !(*table)->files.contains(file.id);
+    const auto reachable = dependencies_.library.ListReachableFiles(file.owner_id);
+    const bool is_deleted = reachable && !reachable->table->files.contains(file.id);
     if (!is_deleted && !stop_token.stop_requested() && !state_.load()->is_draining) continue;
     dependencies_.service.CloseCall(call_id);
     return MakeError(ErrorCode::kCancelled, "the file is deleted, or this node is draining");

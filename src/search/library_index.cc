@@ -77,9 +77,9 @@ bool LibraryIndex::RefreshMatters() {
   bool is_complete = true;
   for (const Matter& matter : *matters) {
     matter_ids.insert(matter.id);
-    Result<std::shared_ptr<const FileTable>> table = library_.ListFiles(matter.id);
-    is_complete = is_complete && table && (*table)->is_complete;
-    if (table) ApplyTable(matter.id, *std::move(table));
+    const Result<ReachableFiles> reachable = library_.ListReachableFiles(matter.id);
+    is_complete = is_complete && reachable && reachable->is_complete;
+    if (reachable) ApplyTable(matter.id, reachable->table);
   }
   const std::scoped_lock lock(mutex_);
   std::erase_if(matters_, [&](const auto& entry) { return !matter_ids.contains(entry.first); });

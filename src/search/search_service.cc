@@ -99,9 +99,10 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
   SearchResult result;
   FileList files;
   for (const std::string& matter_id : query.matter_ids) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library_->ListFiles(matter_id));
-    result.has_unreachable_files |= !table->is_complete;
-    for (const auto& [id, file] : table->files) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable,
+                              library_->ListReachableFiles(matter_id));
+    result.has_unreachable_files |= !reachable.is_complete;
+    for (const auto& [id, file] : reachable.table->files) {
       if (file->text_byte_count > 0 && (!query.includes_file || query.includes_file(*file)))
         files.push_back(file);
     }
@@ -150,10 +151,12 @@ Status SearchService::WaitForIndex(FileList& files, std::chrono::milliseconds ti
     if (priority.use_count() == 0) priority = index_->PrioritizeMatters(matter_ids);
     std::this_thread::sleep_for(kIndexPollInterval);
     for (const std::string& matter_id : matter_ids) {
-      SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library_->ListFiles(matter_id));
+      SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable,
+                                library_->ListReachableFiles(matter_id));
       std::erase_if(files, [&](const auto& file) {
-        return table->is_complete && file->owner_id == matter_id &&
-               !table->files.contains(file->id);
+        if (!reachable.is_complete || file->owner_id != matter_id) return false;
+        const auto current = reachable.table->files.find(file->id);
+        return current == reachable.table->files.end() || current->second->text_byte_count == 0;
       });
     }
   }

@@ -38,6 +38,10 @@ class TestLibrary final : public LibraryReader {
     return tables_.at(owner_id);
   }
 
+  Result<ReachableFiles> ListReachableFiles(const std::string& owner_id) override {
+    return ReachableFiles{ListFiles(owner_id).value()};
+  }
+
   Result<FileText> ReadText(const FileInfo& file) override {
     if (!is_readable_) return MakeError(ErrorCode::kUnavailable, "no replica is reachable");
     const std::scoped_lock lock(mutex_);

@@ -57,9 +57,10 @@ Result<FileInfo> FindTargetFile(LibraryReader& library, const LibraryUser& user,
                                 const AuditEntry& entry) {
   if (entry.matter_id().empty()) return library.FindFile(user, entry.target_id());
   SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, entry.matter_id(), MatterRole::kRead));
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(entry.matter_id()));
-  const auto found = table->files.find(entry.target_id());
-  return found == table->files.end() ? FileInfo() : *found->second;
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable,
+                            library.ListReachableFiles(entry.matter_id()));
+  const auto found = reachable.table->files.find(entry.target_id());
+  return found == reachable.table->files.end() ? FileInfo() : *found->second;
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ ApiResult<HttpResponse> ListFiles(RequestContext& context, Library& library) {
   SEQSPLIT_ASSIGN_OR_RETURN(const FileTable table, library.ListOwnFiles(GetLibraryUser(context)));
   const HttpRequest& request = context.GetRequest();
   return BuildFileListResponse(request, SelectFiles(table, request.GetQueryValue("purpose")),
-                               table.is_complete, kDefaultLimit, FormatFile);
+                               /*is_complete=*/true, kDefaultLimit, FormatFile);
 }
 
 ApiResult<HttpResponse> RetrieveFile(RequestContext& context, Library& library) {
@@ -40,10 +40,8 @@ ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
   SEQSPLIT_ASSIGN_OR_RETURN(const FileTable own_table, library.ListOwnFiles(user));
   std::vector<std::string> owner_ids;
   std::vector<std::string> read_only_ids;
-  if (!own_table.is_complete) return MakeUnreachableFileError();
   for (const Matter& matter : matters) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter.id));
-    if (!table->is_complete) return MakeUnreachableFileError();
     if (table->files.contains(context.id))
       (matter.role == MatterRole::kEdit ? owner_ids : read_only_ids).push_back(matter.id);
   }

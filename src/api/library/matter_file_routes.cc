@@ -22,7 +22,7 @@ ApiResult<FileInfo> FindMatterFile(const RequestContext& context, Library& libra
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
   const auto found = table->files.find(context.child_id);
   if (found != table->files.end()) return *found->second;
-  return table->is_complete ? MakeUnknownFileError() : MakeUnreachableFileError();
+  return MakeUnknownFileError();
 }
 
 // Library's functions also take a person's ID for an owner, which these paths must not.
@@ -76,7 +76,7 @@ ApiResult<HttpResponse> ListMatterFiles(RequestContext& context, Library& librar
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
   const HttpRequest& request = context.GetRequest();
   return BuildFilteredList(request, SelectFiles(*table, request.GetQueryValue("purpose")),
-                           table->is_complete);
+                           /*is_complete=*/true);
 }
 
 ApiResult<HttpResponse> RetrieveMatterFile(RequestContext& context, Library& library) {
@@ -103,8 +103,11 @@ ApiResult<HttpResponse> UpdateMatterFile(RequestContext& context, Library& libra
 
 ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& library) {
   SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
+  const LibraryUser user = GetLibraryUser(context);
+  const std::string successor_id = context.GetRequest().GetQueryValue("replaced_by");
   SEQSPLIT_RETURN_IF_ERROR(
-      library.DeleteFile(GetLibraryUser(context), context.id, context.child_id));
+      successor_id.empty() ? library.DeleteFile(user, context.id, context.child_id)
+                           : library.ReplaceFile(user, context.id, context.child_id, successor_id));
   return BuildJsonResponse(
       {{"id", context.child_id}, {"object", "vector_store.file.deleted"}, {"deleted", true}});
 }
@@ -128,7 +131,6 @@ RouteResult SendMatterFileText(RequestContext& context) {
 // A batch is stored only as the batch_id of its files, and is complete when its creation returns.
 ApiResult<FileList> ListBatchFiles(const RequestContext& context, Library& library) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
-  if (!table->is_complete) return MakeUnreachableFileError();
   FileList files;
   for (const auto& [id, file] : table->files) {
     if (file->batch_id == context.child_id) files.push_back(file);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/json_structure.h"
 #include "base/large_input_lock.h"
 #include "tokenizer/utf8.h"
 
@@ -13,7 +14,6 @@ using nlohmann::json;
 
 constexpr size_t kMaxQuotedNameBytes = 64;
 constexpr size_t kMaxLabelBytes = 1024;
-// A parsed value takes up to 100 bytes, although its text can be two.
 constexpr int kMaxValueCount = 32'768;
 
 // The lexer's buffers take up to five times the size of a string.
@@ -25,30 +25,14 @@ std::unique_lock<std::mutex> LockParser(std::string_view body) {
 }  // namespace
 
 ApiStatus CheckStructureLimits(std::string_view text, int max_depth) {
-  int depth = 0;
-  int value_count = 1;
-  bool is_in_string = false;
-  for (size_t offset = 0; offset < text.size(); ++offset) {
-    const char character = text[offset];
-    if (character == '"') {
-      is_in_string = !is_in_string;
-    } else if (is_in_string) {
-      if (character == '\\') ++offset;
-    } else if (character == '[' || character == '{' || character == ',') {
-      if (character != ',' && ++depth > max_depth) {
-        return MakeApiError(400, "json_too_deep",
-                            fmt::format("The request body nests more than {} levels.", max_depth));
-      }
-      if (++value_count > kMaxValueCount) {
-        return MakeApiError(
-            400, "json_too_large",
-            fmt::format("The request body has more than {} values.", kMaxValueCount));
-      }
-    } else if (character == ']' || character == '}') {
-      --depth;
-    }
+  const JsonStructure structure = ClassifyJsonStructure(text, max_depth, kMaxValueCount);
+  if (structure == JsonStructure::kWithinLimits) return {};
+  if (structure == JsonStructure::kTooDeep) {
+    return MakeApiError(400, "json_too_deep",
+                        fmt::format("The request body nests more than {} levels.", max_depth));
   }
-  return {};
+  return MakeApiError(400, "json_too_large",
+                      fmt::format("The request body has more than {} values.", kMaxValueCount));
 }
 
 ApiResult<json> ParseJsonBody(std::string_view body, int max_depth) {

@@ -1,5 +1,7 @@
 #include "api/reviews/review_routes.h"
 
+#include <charconv>
+
 #include "api/comparison/export_routes.h"
 #include "api/library/library_access.h"
 #include "api/library/library_format.h"
@@ -33,10 +35,27 @@ ApiResult<std::string> SelectId(const RequestContext& context, std::string_view 
       fmt::format("The ID must be '{}' and 1 to 60 letters, digits or underscores.", prefix));
 }
 
+ApiResult<std::optional<int64_t>> ParseExpectedRevision(const RequestContext& context) {
+  const std::string text = context.GetRequest().GetQueryValue("expected_revision");
+  if (text.empty()) return std::nullopt;
+  const char* end = text.data() + text.size();
+  int64_t revision = 0;
+  if (std::from_chars(text.data(), end, revision) == std::from_chars_result{end, {}})
+    return revision;
+  return MakeApiError(400, "invalid_value", "Parameter 'expected_revision' must be an integer.",
+                      "expected_revision");
+}
+
+Review ConvertDefinition(const StoredDefinition& definition) {
+  Review review = definition.content.get<Review>();
+  review.revision = definition.revision;
+  return review;
+}
+
 Result<Review> ReadReview(const RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json definition,
+  SEQSPLIT_ASSIGN_OR_RETURN(const StoredDefinition definition,
                             OpenStore(context).ReadDefinition(kReviewPurpose, context.id));
-  return definition.get<Review>();
+  return ConvertDefinition(definition);
 }
 
 ApiResult<HttpResponse> BuildReviewResponse(const RequestContext& context, const Review& review) {
@@ -52,24 +71,26 @@ ApiResult<HttpResponse> ListDefinitions(RequestContext& context, Library& librar
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matter> owners, library.ListMatters(user));
   owners.push_back({.id = user.person_id});
   json::array_t items;
-  bool is_complete = true;
   for (const Matter& owner : owners) {
     if (!context.principal.matter_id.empty() && owner.id != context.principal.matter_id) continue;
     const ReviewStore store(library, user, owner.id);
-    SEQSPLIT_ASSIGN_OR_RETURN(const ReviewStore::Listing listing, store.ListDefinitions(purpose));
-    is_complete = is_complete && listing.is_complete;
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto files, store.ListDefinitions(purpose));
     const bool is_matter = owner.id != user.person_id;
-    for (const auto& [id, file] : listing.files) {
+    for (const auto& [id, file] : files) {
+      const json name = json::parse(file.attributes_json).value("name", json());
       json item = {{"id", id},
-                   {"name", json::parse(file.attributes_json)["name"]},
+                   {"name", name.is_string() ? name : json(id)},
                    {"updated_unix_ms", file.created_unix_ms},
                    {"matter_id", is_matter ? json(owner.id) : json()},
                    {"matter_name", is_matter ? json(owner.name) : json()}};
       if (purpose == kChecklistPurpose) {
-        Result<json> checklist = store.ReadDefinition(purpose, id);
-        is_complete = is_complete && (checklist || checklist.error().code == ErrorCode::kNotFound);
-        if (!checklist) continue;
-        item["columns"] = (*checklist)["columns"];
+        const Result<StoredDefinition> checklist = store.ReadDefinition(purpose, id);
+        if (!checklist && checklist.error().code == ErrorCode::kUnavailable)
+          return std::unexpected(checklist.error());
+        if (!checklist) continue;  // It has been deleted, or `seqsplit doctor` reports its damage.
+        item["name"] = checklist->content.at("name");
+        item["columns"] = checklist->content.at("columns");
+        item["revision"] = checklist->revision;
       }
       items.push_back(std::move(item));
     }
@@ -80,7 +101,7 @@ ApiResult<HttpResponse> ListDefinitions(RequestContext& context, Library& librar
   SEQSPLIT_ASSIGN_OR_RETURN(const HttpResponse page,
                             BuildListResponse(context.GetRequest(), items, kDefaultListLimit));
   json body = json::parse(page.body);
-  body["is_complete"] = is_complete;
+  body["is_complete"] = true;
   return BuildJsonResponse(body);
 }
 
@@ -151,18 +172,15 @@ ApiStatus PlanSections(const RequestContext& context, int context_token_limit, R
   return {};
 }
 
-ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, Review review,
-                                    int context_token_limit) {
-  SEQSPLIT_ASSIGN_OR_RETURN(review.id, SelectId(context, "rev_"));
-  Result<Review> previous = context.id.empty() ? Review() : ReadReview(context);
-  if (!previous && previous.error().code == ErrorCode::kNotFound) previous = Review();
-  if (!previous) return std::unexpected(previous.error());
+// Completes `review`, which is from ParseReview. `previous` is the one that it replaces, or empty.
+ApiStatus ResolveReview(RequestContext& context, Library& library, const Review& previous,
+                        int context_token_limit, Review& review) {
   if (review.documents.empty()) {
     SEQSPLIT_ASSIGN_OR_RETURN(review.documents,
                               ListMatterDocuments(library, context.principal.matter_id));
   }
   for (ReviewDocument& document : review.documents)
-    SEQSPLIT_RETURN_IF_ERROR(ResolveDocument(context, library, *previous, document));
+    SEQSPLIT_RETURN_IF_ERROR(ResolveDocument(context, library, previous, document));
   std::set<std::string> document_ids;
   std::erase_if(review.documents, [&](const ReviewDocument& document) {
     return !document_ids.insert(document.id).second;
@@ -176,19 +194,37 @@ ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, R
   }
   if (review.name.empty()) review.name = review.documents.front().name;
 
-  const ReviewStore store = OpenStore(context);
-  if (previous->id.empty() && review.columns.empty()) {
+  if (previous.id.empty() && review.columns.empty()) {
     SEQSPLIT_RETURN_IF_ERROR(PlanSections(context, context_token_limit, review));
-  } else if (!previous->question.empty() || !review.question.empty()) {
+  } else if (!previous.question.empty() || !review.question.empty()) {
     // The IDs of notes are positions, so they hold only for one question and one list of documents.
-    if (review.question != previous->question ||
-        !std::ranges::equal(review.documents, previous->documents, {}, &ReviewDocument::id,
+    if (review.question != previous.question ||
+        !std::ranges::equal(review.documents, previous.documents, {}, &ReviewDocument::id,
                             &ReviewDocument::id))
       return MakeError(ErrorCode::kConflict, "Only a table can be changed. Create another review.");
-    review.sections = previous->sections;
-    review.context_token_limit = previous->context_token_limit;
+    review.sections = previous.sections;
+    review.context_token_limit = previous.context_token_limit;
   }
-  SEQSPLIT_RETURN_IF_ERROR(store.WriteDefinition(kReviewPurpose, review));
+  return {};
+}
+
+ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, Review review,
+                                    int context_token_limit) {
+  SEQSPLIT_ASSIGN_OR_RETURN(review.id, SelectId(context, "rev_"));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto expected_revision, ParseExpectedRevision(context));
+  ApiStatus resolution;
+  const auto build_definition = [&](const StoredDefinition* current) -> Result<json> {
+    const Review previous = current != nullptr ? ConvertDefinition(*current) : Review();
+    resolution = ResolveReview(context, library, previous, context_token_limit, review);
+    if (!resolution) return MakeError(ErrorCode::kInvalidArgument, "The review is invalid.");
+    return Result<json>(std::in_place, review);
+  };
+  const Result<StoredDefinition> stored = OpenStore(context).WriteDefinition(
+      kReviewPurpose, review.id, expected_revision, build_definition);
+  // An outdated edit can also name a document that has been removed.
+  if (stored || stored.error().code != ErrorCode::kConflict) SEQSPLIT_RETURN_IF_ERROR(resolution);
+  SEQSPLIT_RETURN_IF_ERROR(stored);
+  review.revision = stored->revision;
   return BuildReviewResponse(context, review);
 }
 
@@ -251,17 +287,13 @@ ApiResult<HttpResponse> WriteVerdict(RequestContext& context, Library& /*library
   SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
   if (!HasCell(review, context.child_id))
     return MakeError(ErrorCode::kNotFound, "The review has no cell '{}'.", context.child_id);
-  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, store.ReadResults(context.id));
-  const std::string id = FormatVerdictId(context.child_id);
-  const json result = {
-      {"id", id},
-      {"type", "verdict"},
-      {"cell_id", context.child_id},
-      {"verdict", verdict ? json(*verdict) : json()},
-      {"person_name", context.principal.name},
-      {"revision", results.contains(id) ? results.at(id).value("revision", 0) + 1 : 1}};
-  SEQSPLIT_RETURN_IF_ERROR(store.AddResults(context.id, {{id, result}}));
-  return BuildJsonResponse(result);
+  const json result = {{"id", FormatVerdictId(context.child_id)},
+                       {"type", "verdict"},
+                       {"cell_id", context.child_id},
+                       {"verdict", verdict ? json(*verdict) : json()},
+                       {"person_name", context.principal.name}};
+  SEQSPLIT_ASSIGN_OR_RETURN(const json stored, store.AddRevisedResult(context.id, result));
+  return BuildJsonResponse(stored);
 }
 
 ApiResult<HttpResponse> ExportReview(RequestContext& context, Library& /*library*/) {
@@ -275,34 +307,46 @@ ApiResult<HttpResponse> ExportReview(RequestContext& context, Library& /*library
   return BuildExportResponse(format, std::move(bytes));
 }
 
-// The records go first, which ends every run. A run that stores results after the definition's
-// deletion removes them itself, and those that it stored just before go last.
+// The deletion of the records ends every run and fails every later one, so it comes last.
 RouteResult DeleteReview(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string id, SelectId(context, "rev_"));
+  const Status status = co_await RunOnLibrary(
+      context, [&](Library&) { return OpenStore(context).DeleteDefinition(kReviewPurpose, id); });
+  if (!status) co_return std::unexpected(status.error());
   json reply = {{"unreached_nodes", json::array()}};
   if (context.GetRequest().GetQueryValue("keep_records") != "true") {
     InternalClient client(context);
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(
-        reply, co_await client.RequestJson("DELETE", "/v1/records/conversations/" + id, "", ""));
+    ApiResult<json> deletion =
+        co_await client.RequestJson("DELETE", "/v1/records/conversations/" + id, "", "");
+    if (!deletion) {
+      deletion.error().message.insert(
+          0, "The review is deleted. Repeat the request to delete the records of its steps: ");
+      co_return std::unexpected(deletion.error());
+    }
+    reply = *std::move(deletion);
   }
   reply.update({{"id", id}, {"object", "review.deleted"}, {"deleted", true}});
-  co_return co_await RunOnLibrary(context, [&](Library&) -> ApiResult<HttpResponse> {
-    for (const char* purpose : {kReviewResultsPurpose, kReviewPurpose, kReviewResultsPurpose})
-      SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteFiles(purpose, id));
-    return BuildJsonResponse(reply);
-  });
+  co_return BuildJsonResponse(reply);
 }
 
 ApiResult<HttpResponse> WriteChecklist(RequestContext& context, Library& /*library*/) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
   SEQSPLIT_ASSIGN_OR_RETURN(json checklist, ParseChecklist(body));
-  SEQSPLIT_ASSIGN_OR_RETURN(checklist["id"], SelectId(context, "chk_"));
-  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).WriteDefinition(kChecklistPurpose, checklist));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string id, SelectId(context, "chk_"));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto expected_revision, ParseExpectedRevision(context));
+  checklist["id"] = id;
+  const auto build_definition = [&](const StoredDefinition*) {
+    return Result<json>(std::in_place, checklist);
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const StoredDefinition stored,
+                            OpenStore(context).WriteDefinition(
+                                kChecklistPurpose, id, expected_revision, build_definition));
+  checklist["revision"] = stored.revision;
   return BuildJsonResponse(checklist);
 }
 
 ApiResult<HttpResponse> DeleteChecklist(RequestContext& context, Library& /*library*/) {
-  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteFiles(kChecklistPurpose, context.id));
+  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteDefinition(kChecklistPurpose, context.id));
   return BuildJsonResponse(
       {{"id", context.id}, {"object", "checklist.deleted"}, {"deleted", true}});
 }

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "api/library/library_access.h"
 #include "api/routes/route.h"
 #include "cluster/predecessors.h"
+#include "library/backup_hold.h"
 #include "tokenizer/vocabulary_id.h"
 
 namespace seqsplit {
@@ -64,6 +66,10 @@ std::string SerializePage(const wire::ExportPage& page, const HttpServerSettings
 
 RouteResult GetPage(RequestContext& context) {
   const std::string cursor = context.GetRequest().GetQueryValue("cursor");
+  const Status hold = co_await RunOnLibrary(context, [&](Library& library) {
+    return RenewBackupHold(library.GetClient(), /*is_first_page=*/cursor.empty());
+  });
+  if (!hold) co_return std::unexpected(hold.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(PageExported exported,
                                (co_await context.RunCall<PageExported, ExportCall>(cursor)));
   if (cursor.empty()) {
@@ -121,7 +127,14 @@ RouteResult GetLastBackup(RequestContext& context) {
     backup = json::parse(registry.entries.front().second);
     backup["age_s"] = ReadUnixSeconds() - backup.value("completed_at", int64_t{0});
   }
-  co_return BuildJsonResponse({{"last_backup", std::move(backup)}});
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const std::vector<FileInfo> files,
+      co_await RunOnLibrary(context, std::mem_fn(&Library::ListDamagedFiles)));
+  json damaged_files = json::array();
+  for (const FileInfo& file : files)
+    damaged_files.push_back({{"id", file.id}, {"owner_id", file.owner_id}});
+  co_return BuildJsonResponse(
+      {{"last_backup", std::move(backup)}, {"damaged_files", std::move(damaged_files)}});
 }
 
 RouteResult RecordBackup(RequestContext& context) {

@@ -6,12 +6,14 @@ export const formatReviewHash = ({ id, matterId }) => ["#reviews", id, matterId]
 
 export const formatReviewPath = (id) => `/v1/reviews/${encodeURIComponent(id)}`;
 
-/** Creates the review, or replaces the one with `id`. Returns the URL fragment that shows it. */
-export async function storeReview(client, { id = `rev_${generateId()}`, matterId }, body) {
-  await client.requestInMatter(matterId, "PUT", formatReviewPath(id), body);
+const formatPrecondition = (revision) => (revision === undefined ? "" : `?expected_revision=${revision}`);
+
+/** Creates the review, or replaces the one with `id` if that still has `revision`. Returns the URL fragment that shows it. */
+export async function storeReview(client, { id = `rev_${generateId()}`, matterId, revision }, body) {
+  await client.requestInMatter(matterId, "PUT", formatReviewPath(id) + formatPrecondition(revision), body);
   return formatReviewHash({ id, matterId });
 }
 
-export function storeChecklist(client, { id = `chk_${generateId()}`, matterId }, body) {
-  return client.requestInMatter(matterId, "PUT", `/v1/checklists/${encodeURIComponent(id)}`, body);
+export function storeChecklist(client, { id = `chk_${generateId()}`, matterId, revision }, body) {
+  return client.requestInMatter(matterId, "PUT", `/v1/checklists/${encodeURIComponent(id)}${formatPrecondition(revision)}`, body);
 }

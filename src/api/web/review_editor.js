@@ -137,7 +137,13 @@ export class ReviewEditor {
     const columns = this.#requireColumns();
     const existing = this.#checklists.find((checklist) => checklist.name === name && checklist.matter_id === matterId);
     if (existing && !confirm(`Replace the checklist “${name}”?`)) return;
-    await storeChecklist(this.client, { id: existing?.id, matterId }, { name, columns });
+    try {
+      await storeChecklist(this.client, { id: existing?.id, matterId, revision: existing?.revision }, { name, columns });
+    } catch (error) {
+      if (error.code !== "conflict") throw error;
+      await this.#showChecklists();
+      throw new Error(`Somebody has just changed the checklist “${name}”. Look at it before you replace it.`);
+    }
     this.find(".editor-notices").replaceChildren(createNotice("success", `Saved “${name}”.`));
     await this.#showChecklists();
   }
@@ -159,6 +165,11 @@ export class ReviewEditor {
     if (documents.length === 0) throw new Error("Choose a matter, or add files.");
     const name = this.find(".review-name").value.trim() || `Review of ${documents.length} document(s)`;
     const matterId = this.editableMatterIds.find((id) => id === this.matterId);
-    await this.onClose(await storeReview(this.client, { id: this.review?.id, matterId }, { name, documents, columns }));
+    const reference = { id: this.review?.id, matterId, revision: this.review?.revision };
+    const hash = await storeReview(this.client, reference, { name, documents, columns }).catch((error) => {
+      if (error.code !== "conflict") throw error;
+      throw new Error("Somebody has changed this table since you clicked Edit, so nothing was saved. Cancel, and edit it again.");
+    });
+    await this.onClose(hash);
   }
 }

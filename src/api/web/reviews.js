@@ -70,10 +70,11 @@ async function showReview(content, client, runAction, { id, matterId }, viewSign
   };
   const runButton = createButton("", () => runAction(toggleRun), "toggle-run");
   status.after(runButton);
-  const editTable = () => {
+  const editTable = async () => {
     runController?.abort();
+    const currentReview = await client.requestInMatter(matterId, "GET", path);
     const onClose = () => showReview(content, client, runAction, { id, matterId }, viewSignal);
-    return new ReviewEditor({ client, runAction, review, matterId, onClose }).showIn(content);
+    return new ReviewEditor({ client, runAction, review: currentReview, matterId, onClose }).showIn(content);
   };
   if (review.columns && canEdit) toolbar.append(createButton("Edit", () => runAction(editTable), "edit-table"));
   const audience = matter ? `Members of ${matter.name} see this review.` : "Only you see this review.";

@@ -37,9 +37,9 @@ std::pair<int64_t, int64_t> GetLogicalTime(const wire::CatalogEntry& entry) {
 auto GetPrecedence(const wire::CatalogEntry& entry) {
   const bool has_final_length =
       entry.kind() == wire::CatalogEntry::CANCELLATION && !entry.value().empty();
-  return std::tuple<bool, int64_t, std::pair<int64_t, int64_t>, const std::string&>(
+  return std::tuple<bool, int64_t, std::pair<int64_t, int64_t>, int64_t, const std::string&>(
       entry.is_tombstone() || has_final_length, GetSettingVersionLimit(entry),
-      GetLogicalTime(entry), entry.value());
+      GetLogicalTime(entry), entry.uncapped_version(), entry.value());
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/replication/store_directory.h"
+
 namespace seqsplit {
 
 void AddStorageNode(wire::Configuration& configuration, const NodeId& node,
@@ -117,6 +119,10 @@ int StorageSet::CountMachines(const std::set<NodeId>& present) const {
     if (present.contains(node.node_id())) machines.insert(node.machine_id());
   }
   return static_cast<int>(machines.size());
+}
+
+int StorageSet::GetBlobCommitMachineCount() const {
+  return CountMachines(members_) >= 2 * kReplicaCount - 1 ? kReplicaCount : kCommitMachineCount;
 }
 
 }  // namespace seqsplit

@@ -56,6 +56,10 @@ class StorageSet {
   bool HasQuorum(const std::set<NodeId>& present) const;
   // Returns the number of machines of the members among `present` that are not leaving.
   int CountMachines(const std::set<NodeId>& present) const;
+  // Returns the number of machines that must have a record of a blob principal before it is
+  // confirmed: three if every majority has that many, and otherwise two. A list of such records is
+  // complete if fewer stores are missing.
+  int GetBlobCommitMachineCount() const;
 
   // A hash of the nodes whose copies are gone: they were removed, or became `--lend-only` members
   // in a release up to 0.2.4.

@@ -11,9 +11,11 @@ namespace seqsplit {
 namespace {
 
 constexpr std::array kMergedKeyPrefixes = {
-    kRestoreKeyPrefix,   "api_key/",     "revoked_key/",   "current_key/",  "setting/",
-    "measured_table/",   "calibration/", "routing_probe/", "predecessor/",  "worker_restriction/",
-    "worker_exclusion/", "credential/",  kMatterKeyPrefix, kMemberKeyPrefix};
+    kRestoreKeyPrefix,     "api_key/",          "revoked_key/",
+    "current_key/",        "setting/",          "measured_table/",
+    "calibration/",        "routing_probe/",    "predecessor/",
+    "worker_restriction/", "worker_exclusion/", "credential/",
+    kMatterKeyPrefix,      kMemberKeyPrefix,    kObjectDeletionKeyPrefix};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;
@@ -40,14 +42,18 @@ bool IsMerged(const Catalog& catalog, const wire::CatalogEntry& entry) {
 
 void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
   if (entry.kind() == wire::CatalogEntry::REGISTRY) {
-    entry.set_version(std::min(entry.version(), version_limit - 1));
+    if (entry.version() < version_limit) return;
+    if (entry.uncapped_version() == 0) entry.set_uncapped_version(entry.version());
+    entry.set_version(version_limit - 1);
   } else if (entry.kind() == wire::CatalogEntry::RETENTION_LIMIT) {
     // The key starts with the version of its setting.
     if (ParseLeadingInteger(entry.key()) >= version_limit)
       entry.set_key(fmt::format("{}/{}", version_limit - 1, entry.key()));
-  } else if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(entry.key()) &&
-             !entry.has_setting_version_limit()) {
-    entry.set_setting_version_limit(version_limit);
+  } else if (entry.kind() == wire::CatalogEntry::DELETION && !entry.has_setting_version_limit()) {
+    // A blob's ID is never reused, and a later cluster's manifests need the earlier one's parts.
+    const auto conversation = ParseConversationKey(entry.key());
+    if (conversation && !IsBlobPrincipal(conversation->first))
+      entry.set_setting_version_limit(version_limit);
   }
 }
 
@@ -107,6 +113,23 @@ Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBa
     entries.Add(std::move(entry));
   }
   return entries;
+}
+
+std::vector<std::string> RemovePartialFileRecords(
+    const std::function<bool(const wire::RecordMetadata&)>& is_omitted, wire::MergeBatch& batch) {
+  const std::set<std::string> partial_ids(batch.partial_file_record_ids().begin(),
+                                          batch.partial_file_record_ids().end());
+  std::vector<std::string> removed_ids;
+  google::protobuf::RepeatedPtrField<wire::RecordCopy> records;
+  records.Swap(batch.mutable_records());
+  for (wire::RecordCopy& record : records) {
+    if (partial_ids.contains(record.metadata().response_id()) && is_omitted(record.metadata())) {
+      removed_ids.push_back(record.metadata().response_id());
+    } else {
+      *batch.add_records() = std::move(record);
+    }
+  }
+  return removed_ids;
 }
 
 bool TruncateToFinalLength(const wire::CatalogEntry& marker, wire::RecordCopy& record) {

@@ -38,6 +38,11 @@ Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch, const wire:
 // and none about nodes, secrets or the model. BuildMergedEntries adds the rules for API keys.
 Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch);
 
+// Removes those records in `partial_file_record_ids` that `is_omitted` accepts, and returns their
+// IDs.
+std::vector<std::string> RemovePartialFileRecords(
+    const std::function<bool(const wire::RecordMetadata&)>& is_omitted, wire::MergeBatch& batch);
+
 // Removes the tokens beyond the final length of a cancellation marker. Returns true if there were
 // any.
 bool TruncateToFinalLength(const wire::CatalogEntry& marker, wire::RecordCopy& record);

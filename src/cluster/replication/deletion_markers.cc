@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kConversationKeyPrefix = "conversation/";
 constexpr std::string_view kGenerationKeyPrefix = "generation/";
+constexpr std::string_view kSuccessorPrefix = " successor/";
 constexpr size_t kHashDigitCount = 16;
 
 uint64_t HashText(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
@@ -78,6 +79,20 @@ MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker) {
   const char* separator = std::from_chars(marker.value().data(), end, origin.latest_unix_ms).ptr;
   if (separator != end) std::from_chars(separator + 1, end, origin.history_id);
   return origin;
+}
+
+void AppendSuccessor(uint64_t conversation_hash, wire::CatalogEntry& marker) {
+  *marker.mutable_value() += FormatKey(kSuccessorPrefix, "", conversation_hash);
+}
+
+std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::DELETION) return std::nullopt;
+  const size_t offset = entry.value().find(kSuccessorPrefix);
+  if (offset == std::string::npos) return std::nullopt;
+  const auto conversation = ParseConversationKey(entry.key());
+  const auto successor = ParseKey(kSuccessorPrefix, entry.value().substr(offset));
+  if (!conversation || !successor) return std::nullopt;
+  return FormatConversationKey(conversation->first, successor->second);
 }
 
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record) {

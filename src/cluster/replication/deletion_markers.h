@@ -61,6 +61,12 @@ struct MarkerOrigin {
 
 MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker);
 
+// The marker of a replaced blob names the conversation of its successor. A restore or a merge
+// applies it only together with a whole successor, or with the successor's deletion.
+void AppendSuccessor(uint64_t conversation_hash, wire::CatalogEntry& marker);
+// Returns the key of the successor's marker, or nothing if `entry` is no marker of a replaced blob.
+std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry);
+
 // True if the deletion of its conversation, or a bulk deletion, covers `record`.
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record);
 

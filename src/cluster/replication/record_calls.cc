@@ -138,9 +138,12 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   if (elapsed_time >= (writes_blob ? kBlobWriteTimeout : kCallTimeout)) {
     return MakeFailure(
         {ErrorCode::kUnavailable,
-         writes_blob
-             ? "Fewer than two machines can store the file. Each needs 1 GiB of free disk space."
-             : "Fewer than two machines can store the record."});
+         writes_blob ? fmt::format("Fewer than {} machines can store the file. Each needs 1 GiB of "
+                                   "free disk space.",
+                                   context_.storage_set.GetBlobCommitMachineCount() == kReplicaCount
+                                       ? "three"
+                                       : "two")
+                     : "Fewer than two machines can store the record."});
   }
   return std::visit(
       Overloaded{[&](ReadRecordCall& call) {
@@ -228,7 +231,8 @@ RecordCalls::Outcome RecordCalls::PollBlobWrite(PendingCall& pending, const Stor
   RecordSession& session = *pending.session;
   session.Poll();
   if (session.GetFailure()) return MakeFailure(*session.GetFailure());
-  if (!session.GetWriter()->IsFullyCommitted()) return std::nullopt;
+  if (!session.GetWriter()->IsSyncedOnMachines(context_.storage_set.GetBlobCommitMachineCount()))
+    return std::nullopt;
   open_records_.FinishInBackground(std::move(pending.session));
   return ChangeApplied{};
 }
@@ -311,6 +315,7 @@ RecordCalls::Outcome RecordCalls::PollList(PendingCall& pending, ListRecordsCall
     const wire::RecordMetadata& metadata = record.metadata();
     listed.records.push_back(
         {metadata.response_id(), metadata.created_unix_ms(), record.listed_metadata()});
+    listed.records.back().created_setting_version = metadata.created_setting_version();
     const int64_t retention_ms = context_.clock.ComputeRetentionMs(metadata);
     if (retention_ms != kNoExpiryTimeMs) {
       listed.records.back().expires_unix_ms = metadata.created_unix_ms() + retention_ms;

@@ -132,10 +132,13 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
   Catalog::Entries markers;
   const ScopedConversation scoped = ParseScopedConversation(call.conversation.value());
   if (!scoped.conversation.empty()) {
-    const uint64_t hash = HashConversation(call.conversation.value());
-    *markers.Add() = BuildConversationMarker(context, call.principal,
-                                             FormatConversationKey(call.principal, hash),
-                                             /*generation=*/nullptr);
+    const std::string key =
+        FormatConversationKey(call.principal, HashConversation(call.conversation.value()));
+    // A replacement must not overwrite a person's deletion, or an earlier successor.
+    if (!call.successor_conversation.empty() && context.catalog.IsDeleted(key)) return markers;
+    *markers.Add() = BuildConversationMarker(context, call.principal, key, /*generation=*/nullptr);
+    if (!call.successor_conversation.empty())
+      AppendSuccessor(HashConversation(call.successor_conversation), markers[0]);
     return markers;
   }
   for (const uint64_t id :

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
 
 namespace seqsplit {
@@ -93,9 +94,12 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
   if (!has_all_replies && elapsed_time < kSingleStragglerTimeout) return std::nullopt;
 
   std::vector<NodeId> missing_nodes = ListMissingNodes();
+  const int commit_machine_count = IsBlobPrincipal(request_.principal())
+                                       ? context_.storage_set.GetBlobCommitMachineCount()
+                                       : kCommitMachineCount;
   const bool is_complete =
       std::ssize(missing_nodes) <
-      std::min<int64_t>(kCommitMachineCount, std::ssize(context_.storage_set.GetMembers()));
+      std::min<int64_t>(commit_machine_count, std::ssize(context_.storage_set.GetMembers()));
   const bool has_required_replies = is_complete || HasRequiredReplies(missing_nodes);
   if (!position_id.empty() && has_required_replies) {
     if (is_complete) return std::unexpected(MakeNotFoundError(position_id));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/library_keys.h"
+
 namespace seqsplit {
 namespace {
 
@@ -89,7 +91,9 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
     const std::optional<int> token_count = is_cancelled_ && !is_repair
                                                ? DetermineFinalLength(*longest)
                                                : longest->extent().token_count();
+    // A blob's record has no tokens, so every copy is whole.
     const bool may_lack_commits = purpose_ == RecordPurpose::kRead && !is_cancelled_ &&
+                                  !IsBlobPrincipal(longest->copy().metadata().principal()) &&
                                   !IsFinished(longest->extent()) && !HasQuorum();
     // A resume from a lagging copy is right, but it generates delivered tokens again.
     const bool awaits_quorum = purpose_ == RecordPurpose::kClient && !has_all_replies &&

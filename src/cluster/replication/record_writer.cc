@@ -163,6 +163,15 @@ void RecordWriter::UpdateCommittedCount() {
   committed_count_ = std::max(committed_count_, counts[kCommitMachineCount - 1]);
 }
 
+bool RecordWriter::IsSyncedOnMachines(int machine_count) const {
+  std::set<std::string_view> machines;
+  for (const auto& [node, replica] : replicas_) {
+    if (replica.synced_count == record_.tokens_size() && !replica.has_failed)
+      machines.insert(context_.view.nodes.at(node).machine_id);
+  }
+  return std::ssize(machines) >= machine_count;
+}
+
 void RecordWriter::AddMissingReplicas() {
   while (true) {
     std::set<std::string_view> responsive_machines;

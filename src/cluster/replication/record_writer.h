@@ -45,6 +45,8 @@ class RecordWriter {
   // Returns nothing until the header is committed.
   std::optional<int> GetCommittedCount() const { return committed_count_; }
   bool IsFullyCommitted() const { return committed_count_ == record_.tokens_size(); }
+  // True if `machine_count` machines have synced the whole record.
+  bool IsSyncedOnMachines(int machine_count) const;
   // Counts the commit again from the replicas that are still valid. No token may have been
   // delivered.
   void RecountCommit();

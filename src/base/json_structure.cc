@@ -1,0 +1,25 @@
+#include "base/json_structure.h"
+
+namespace seqsplit {
+
+JsonStructure ClassifyJsonStructure(std::string_view text, int max_depth, int max_value_count) {
+  int depth = 0;
+  int value_count = 1;
+  bool is_in_string = false;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      if (character == '\\') ++offset;
+    } else if (character == '[' || character == '{' || character == ',') {
+      if (character != ',' && ++depth > max_depth) return JsonStructure::kTooDeep;
+      if (++value_count > max_value_count) return JsonStructure::kTooManyValues;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    }
+  }
+  return JsonStructure::kWithinLimits;
+}
+
+}  // namespace seqsplit

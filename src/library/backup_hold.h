@@ -1,0 +1,16 @@
+#pragma once
+
+// A backup reads records for minutes, and can miss the successor of a file that is replaced
+// meanwhile. So each of its pages renews a registry entry, the hold, and no replaced file is erased
+// until that expires.
+
+#include "library/cluster_client.h"
+
+namespace seqsplit {
+
+// Fails with kConflict if the hold has expired since an earlier page.
+Status RenewBackupHold(ClusterClient& client, bool is_first_page);
+
+bool HasBackupHold(const RegistryReader& read_registry, int64_t cluster_time_ms);
+
+}  // namespace seqsplit

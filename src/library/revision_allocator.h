@@ -1,0 +1,36 @@
+#pragma once
+
+#include <mutex>
+
+#include "library/cluster_client.h"
+
+namespace seqsplit {
+
+// Orders the changes of each owner's files and objects, through one registry entry with the owner's
+// latest revision and locks. Every write of it is an ordered change. Thread-safe.
+class RevisionAllocator {
+ public:
+  explicit RevisionAllocator(ClusterClient& client) : client_(client) {}
+
+  // Returns a revision of at least `min_revision` that exceeds all earlier ones of the owner.
+  Result<int64_t> AllocateRevision(const std::string& owner_id, int64_t min_revision);
+
+  // Calls `change` with a new revision, while no node runs another change with `lock_name`. The
+  // lock of a node that has failed expires. If it was taken over, this fails with kUnavailable.
+  Status RunExclusively(const std::string& owner_id, const std::string& lock_name,
+                        int64_t min_revision, const std::function<Status(int64_t)>& change);
+
+ private:
+  struct OwnerEntry;
+
+  // Applies `change` to the owner's entry, and returns the entry's revision afterwards.
+  Result<int64_t> ChangeEntry(const std::string& owner_id,
+                              std::function<Status(OwnerEntry&)> change);
+  Result<int64_t> AcquireLock(const std::string& owner_id, const std::string& lock_key,
+                              int64_t min_revision);
+
+  ClusterClient& client_;
+  std::timed_mutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
+};
+
+}  // namespace seqsplit

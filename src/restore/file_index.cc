@@ -1,0 +1,97 @@
+#include "restore/file_index.h"
+
+#include <algorithm>
+
+#include "cluster/audit_keys.h"
+#include "cluster/replication/deletion_markers.h"
+#include "library/blob_records.h"
+
+namespace seqsplit {
+
+void FileIndex::AddRecord(const wire::RecordCopy& record) {
+  const wire::RecordMetadata& metadata = record.metadata();
+  if (!IsBlobPrincipal(metadata.principal()) || metadata.principal() == kAuditPrincipal) return;
+  Blob& blob = blobs_[FormatConversationKey(metadata.principal(), metadata.conversation_hash())];
+  wire::ResponseHeader header;
+  header.ParseFromString(record.header());
+  const std::optional<FileInfo> file =
+      header.blob_part().empty() ? ParseManifest(header.api_metadata()) : std::nullopt;
+  records_[metadata.response_id()] = {&blob, file.has_value()};
+  if (!file) return;
+  // Every manifest of a blob has the same parts.
+  blob.description =
+      fmt::format("{} {:?} of {}", IsInternalPurpose(file->purpose) ? "a change of" : "the file",
+                  file->name, GetPrincipalOwner(metadata.principal()));
+  blob.part_ids = file->byte_part_ids;
+  std::ranges::copy(file->text_part_ids, std::back_inserter(blob.part_ids));
+}
+
+void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries) {
+  for (const wire::CatalogEntry& entry : entries) {
+    if (entry.kind() != wire::CatalogEntry::DELETION) continue;
+    const auto conversation = ParseConversationKey(entry.key());
+    if (!conversation || !IsBlobPrincipal(conversation->first)) continue;
+    Blob& blob = blobs_[entry.key()];
+    if (const std::optional<std::string> successor_key = ParseSuccessorKey(entry)) {
+      blob.successor_keys.insert(*successor_key);
+    } else {
+      blob.is_deleted = true;
+    }
+  }
+}
+
+bool FileIndex::IsWhole(Blob& blob) const {
+  if (!blob.is_whole) {
+    blob.is_whole =
+        !blob.description.empty() && std::ranges::all_of(blob.part_ids, [&](const std::string& id) {
+          return records_.contains(id);
+        });
+  }
+  return *blob.is_whole;
+}
+
+// A chain has one link for each edit, so this uses no recursion.
+bool FileIndex::IsReplaced(Blob& blob) {
+  std::vector<Blob*> path = {&blob};
+  std::set<const Blob*> visited = {&blob};
+  while (!path.empty() && !blob.is_replaced) {
+    Blob& current = *path.back();
+    Blob* pending = nullptr;
+    bool is_replaced = false;
+    for (const std::string& key : current.successor_keys) {
+      Blob& successor = blobs_[key];
+      if (&successor == &current) continue;
+      is_replaced |= successor.is_deleted || IsWhole(successor) || successor.is_replaced == true;
+      if (!successor.is_replaced && !visited.contains(&successor)) pending = &successor;
+    }
+    if (!is_replaced && pending != nullptr) {
+      visited.insert(path.emplace_back(pending));
+    } else {
+      current.is_replaced = is_replaced;
+      path.pop_back();
+    }
+  }
+  return blob.is_replaced == true;
+}
+
+bool FileIndex::IsReplacementApplicable(const std::string& marker_key) {
+  Blob& blob = blobs_[marker_key];
+  return !blob.is_deleted && IsReplaced(blob);
+}
+
+FileIndex::RecordRole FileIndex::ClassifyRecord(const std::string& response_id) {
+  const auto record = records_.find(response_id);
+  if (record == records_.end() || record->second.blob->is_deleted) return RecordRole::kOrdinary;
+  Blob& blob = *record->second.blob;
+  if (IsReplaced(blob)) return RecordRole::kReplaced;
+  if (!IsWhole(blob)) return RecordRole::kPartial;
+  return record->second.is_manifest ? RecordRole::kManifest : RecordRole::kOrdinary;
+}
+
+std::string FileIndex::DescribeFile(const std::string& response_id) const {
+  const auto record = records_.find(response_id);
+  return record != records_.end() && record->second.is_manifest ? record->second.blob->description
+                                                                : "";
+}
+
+}  // namespace seqsplit

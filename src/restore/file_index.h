@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/replication.pb.h"
+
+namespace seqsplit {
+
+// Knows which files of the library are whole in the inputs of a restore or a merge, and which
+// replacements apply. The records of a file have their own replicas, so an input can have only
+// some, and it can have the marker of a replaced file without its successor. Not thread-safe.
+class FileIndex {
+ public:
+  enum class RecordRole : uint8_t {
+    kOrdinary,  // Also a part of a whole file, or any record of a deleted one.
+    kManifest,  // Of a whole file. It must follow the parts.
+    kPartial,   // The inputs lack another record of its file.
+    kReplaced,  // IsReplacementApplicable accepts the marker of its file.
+  };
+
+  // Call these two with the contents of all inputs before the others.
+  void AddRecord(const wire::RecordCopy& record);
+  void AddEntries(std::span<const wire::CatalogEntry> entries);
+
+  RecordRole ClassifyRecord(const std::string& response_id);
+
+  // True if the successors of the blob with `marker_key` lead to a whole or a deleted one.
+  bool IsReplacementApplicable(const std::string& marker_key);
+
+  // Returns a description of the file if `response_id` is a manifest, and otherwise an empty
+  // string.
+  std::string DescribeFile(const std::string& response_id) const;
+
+ private:
+  struct Blob {
+    std::string description;  // Empty without a manifest.
+    std::vector<std::string> part_ids;
+    std::set<std::string> successor_keys;
+    bool is_deleted = false;
+    std::optional<bool> is_whole;  // These two are computed at their first use.
+    std::optional<bool> is_replaced;
+  };
+  struct IndexedRecord {
+    Blob* blob = nullptr;
+    bool is_manifest = false;
+  };
+
+  bool IsWhole(Blob& blob) const;
+  bool IsReplaced(Blob& blob);
+
+  std::map<std::string, Blob> blobs_;             // By the key of their marker.
+  std::map<std::string, IndexedRecord> records_;  // By response ID.
+};
+
+}  // namespace seqsplit

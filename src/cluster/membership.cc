@@ -8,6 +8,7 @@
 
 #include "base/overloaded.h"
 #include "cluster/node_report.h"
+#include "grammar/number_separator.h"
 #include "plan/plan.h"
 
 namespace seqsplit {
@@ -65,6 +66,7 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
   report_.set_incarnation(settings.incarnation);
   report_.set_engine_hash(HashBytes(fmt::format("{}/{}", settings.model_hash, kNumericsVersion)));
   report_.set_sampling_defaults_hash(settings.sampling_defaults_hash);
+  report_.set_number_rule_version(kNumberRuleVersion);
   report_.set_weights_digest(settings.weights_digest);
   report_.set_has_converted_weights(settings.has_converted_weights);
   report_.set_is_well_connected(true);

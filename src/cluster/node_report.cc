@@ -39,6 +39,7 @@ void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_repo
       report.engine_hash() == own_report.engine_hash() && !report.has_disputed_weights() &&
       (report.weights_digest() == own_report.weights_digest() || own_report.has_disputed_weights());
   view.sampling_defaults_hash = report.sampling_defaults_hash();
+  view.number_rule_version = report.number_rule_version();
   view.thread_count = report.thread_count();
   view.interleaves_decode = report.interleaves_decode();
   view.operations_per_second = SanitizeRate(report.operations_per_second());

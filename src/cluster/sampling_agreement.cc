@@ -22,4 +22,11 @@ bool AreSamplingDefaultsDisputed(const ClusterView& view) {
                                   view.nodes.at(view.self).sampling_defaults_hash;
 }
 
+void LimitNumberRuleVersion(const ClusterView& view, wire::SamplingSettings& sampling) {
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.can_compute && node.number_rule_version < sampling.grammar().number_rule_version())
+      sampling.mutable_grammar()->set_number_rule_version(node.number_rule_version);
+  }
+}
+
 }  // namespace seqsplit

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/view.h"
+#include "plan/record.pb.h"
 
 namespace seqsplit {
 
@@ -12,5 +13,8 @@ inline constexpr char kDisputedDefaultsMessage[] =
 // Returns whether more reachable nodes with this node's model have other defaults than have its
 // own. A tie goes to the defaults of more unreachable nodes, and then of the lowest node ID.
 bool AreSamplingDefaultsDisputed(const ClusterView& view);
+
+// Lowers the grammar's version to one that every node runs, so that each samples the same tokens.
+void LimitNumberRuleVersion(const ClusterView& view, wire::SamplingSettings& sampling);
 
 }  // namespace seqsplit

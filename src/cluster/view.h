@@ -72,6 +72,7 @@ struct NodeView {
   bool can_compute = false;    // It has loaded this node's model, with the same numerics version.
   std::string url;             // Its HTTP API.
   uint64_t sampling_defaults_hash = 0;
+  int number_rule_version = 0;
   NodeId parent;  // Only of a worker node: the storage node that relays all that it sends.
 
   int thread_count = 1;

@@ -9,6 +9,7 @@
 
 #include "grammar/answer_grammar.h"
 #include "grammar/json_schema.h"
+#include "grammar/number_separator.h"
 
 namespace seqsplit {
 namespace {
@@ -40,9 +41,11 @@ TEST(ConstrainedSamplingTest, DrawsAllowedTokensInTheirOriginalProportions) {
 // Returns the answer of a model that prefers each byte of `intended_text`, then the byte after it,
 // and then the end of the answer.
 std::string SampleAnswer(const char* schema, std::string_view intended_text,
-                         std::string_view prompt, bool ends_number_at_separator = true) {
+                         std::string_view prompt, int number_rule_version = kNumberRuleVersion,
+ bool ends_number_at_separator = true) {
   const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
   wire::Grammar grammar = BuildAnswerGrammar({.text_schema = schema}, {}, tokenizer);
+  grammar.set_number_rule_version(number_rule_version);
   if (!ends_number_at_separator) grammar.clear_ends_number_at_separator();
   GrammarMatcher matcher = GrammarMatcher::Compile(grammar, tokenizer).value();
   std::vector<TokenId> prompt_tokens;
@@ -77,12 +80,30 @@ TEST(ConstrainedSamplingTest, JoinsDigitsOnlyAcrossAGroupSeparator) {
                                                {"1,25,000", "1,25,000", "125000"},
                                                {"1.250", "1.250 €", "1250"},
                                                {"12.500,40", "12.500,40", "12500"},
-                                               {"4'200", "", "4200"}}) {
+                                               {"1.250", "1.250 m², für 12.500,00 €", "1250"},
+{"1.250", "1.250 m² für 80,50 €", "1250"},
+{"3.125", "3.125 % von 12.500,00 €", "3"},
+{"2.375", "2.375 acres for $1,250.00", "2"},
+{"4.125", "Acme,4.125,36", "4"},
+{"4.125", "[4.125,4.250]", "4"},
+{"4'200", "", "4200"}}) {
     EXPECT_EQ(SampleAnswer(kIntegerSchema, intended_text, prompt), expected) << prompt;
   }
 }
 
-TEST(ConstrainedSamplingTest, NumberHasItsValueInThePromptIfAPointSeparatesGroups) {
+TEST(ConstrainedSamplingTest, NeverReplacesAValidNumber) {
+  for (const auto& [number, prompt] : std::vector<std::array<const char*, 2>>{
+           {"4.125", "Acme,4.125,36"},
+           {"4.125", "[4.125,4.250,4.375]"},
+           {"48.137", "48.137,11.575"},
+           {"1.250", "1.250,00 € for 1000 units"},
+           {"1.085", "EUR 1.085 per pound, and a fee of 80,50 €"},
+           {"1.9755", "1.975,50 € in thousands"}}) {
+    EXPECT_EQ(SampleAnswer(R"({"type": "number"})", number, prompt), number);
+  }
+}
+
+TEST(ConstrainedSamplingTest, RuleVersion0CompletesANumberWhosePointSeparatesGroups) {
   for (const char* schema : {R"({"type": "number"})", R"({"type": "number", "minimum": 0})"}) {
     SchemaUsage usage;
     const std::string normalized_schema =
@@ -102,7 +123,7 @@ TEST(ConstrainedSamplingTest, NumberHasItsValueInThePromptIfAPointSeparatesGroup
              {"1.975", "1.975% of 1.975,50 €", 1.975},
              {"0.125", "0.125 € und 80,50 €", 0.125},
              {"1.5", "1.975,50 €", 1.5}}) {
-      EXPECT_EQ(std::stod(SampleAnswer(normalized_schema.c_str(), intended_text, prompt)), expected)
+      EXPECT_EQ(std::stod(SampleAnswer(normalized_schema.c_str(), intended_text, prompt, /*number_rule_version=*/0)), expected)
           << prompt;
     }
   }
@@ -139,7 +160,7 @@ TEST(ConstrainedSamplingTest, KeepsAllDigitGroupsOfAnIdentifier) {
 }
 
 TEST(ConstrainedSamplingTest, GrammarOfAnEarlierReleaseKeepsItsTokens) {
-  EXPECT_EQ(SampleAnswer(kIntegerSchema, "975.50", "", /*ends_number_at_separator=*/false),
+  EXPECT_EQ(SampleAnswer(kIntegerSchema, "975.50", "", /*number_rule_version=*/0, /*ends_number_at_separator=*/false),
             "97550");
 }
 

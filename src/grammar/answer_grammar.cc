@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "grammar/grammar_matcher.h"
+#include "grammar/number_separator.h"
 
 namespace seqsplit {
 namespace {
@@ -117,6 +118,7 @@ wire::Grammar BuildAnswerGrammar(const AnswerStructure& structure,
   wire::Grammar grammar;
   grammar.set_library(std::string(GetGrammarLibrary()));
   grammar.set_ends_number_at_separator(true);
+  grammar.set_number_rule_version(kNumberRuleVersion);
   if (structure.tools.empty() && structure.AllowsFreeText())
     grammar.set_forbidden_call_marker(structure.call_syntax.marker);
   grammar.set_structural_tag(

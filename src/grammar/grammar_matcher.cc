@@ -91,6 +91,7 @@ GrammarMatcher::GrammarMatcher(const wire::Grammar& grammar, Tokenizer tokenizer
     : tokenizer_(std::move(tokenizer)),
       marker_tokens_(grammar.marker_tokens().begin(), grammar.marker_tokens().end()),
       ends_number_at_separator_(grammar.ends_number_at_separator()),
+      number_rule_version_(grammar.number_rule_version()),
       forbidden_call_marker_(grammar.forbidden_call_marker()) {}
 
 GrammarMatcher::GrammarMatcher(GrammarMatcher&&) noexcept = default;
@@ -104,6 +105,11 @@ Result<GrammarMatcher> GrammarMatcher::Compile(const wire::Grammar& grammar,
     return MakeError(ErrorCode::kUnsupported,
                      "the response's grammar needs {}, but this release has {}", grammar.library(),
                      GetGrammarLibrary());
+  }
+  if (grammar.number_rule_version() > kNumberRuleVersion) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "the response's grammar has number_rule_version {}, but this release has {}",
+                     grammar.number_rule_version(), kNumberRuleVersion);
   }
   if (tokenizer.GetEndOfSequenceTokens().empty()) {
     return MakeError(ErrorCode::kUnsupported,
@@ -146,13 +152,14 @@ bool GrammarMatcher::EndsNumber(TokenId rejected_token,
                              search.CanStartWith('}') || search.CanStartWith(']');
   return IsNumberTerminator(digits, tokenizer_.GetTokenBytes(rejected_token),
                             JoinTokenBytes(tokenizer_, prompt_tokens),
-                            /*is_in_string=*/!can_end_value);
+                            /*is_in_string=*/!can_end_value, number_rule_version_);
 }
 
 std::optional<TokenId> GrammarMatcher::FindNumberCompletion(
     std::span<const float> logits, TokenId sampled_token,
     std::span<const TokenId> prompt_tokens) const {
-  if (!ends_number_at_separator_ || !trailing_number_.contains('.')) return std::nullopt;
+  if (!ends_number_at_separator_ || number_rule_version_ > 0 || !trailing_number_.contains('.'))
+    return std::nullopt;
   PrefixSearch search(*parser_);
   const bool is_in_text = search.CanStartWith('x');
   if (is_in_text) return std::nullopt;

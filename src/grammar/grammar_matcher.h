@@ -49,7 +49,8 @@ class GrammarMatcher {
   bool EndsNumber(TokenId rejected_token, std::span<const TokenId> prompt_tokens) const;
 
   // Returns the best token that continues a number with the value that it has in the prompt, if
-  // `sampled_token` could give it another; see ListNumberCompletions.
+  // `sampled_token` could give it another; see ListNumberCompletions. Only for number rule
+  // version 0.
   std::optional<TokenId> FindNumberCompletion(std::span<const float> logits, TokenId sampled_token,
                                               std::span<const TokenId> prompt_tokens) const;
 
@@ -70,6 +71,7 @@ class GrammarMatcher {
   Tokenizer tokenizer_;
   std::vector<TokenId> marker_tokens_;
   bool ends_number_at_separator_;
+  int number_rule_version_;
   std::string forbidden_call_marker_;
   std::string partial_character_;
   std::string trailing_number_;  // The digits, "." and "e" that end the appended tokens' text.

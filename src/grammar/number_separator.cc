@@ -44,7 +44,7 @@ bool IsEuroAmount(std::string_view prompt, std::string_view number) {
 }
 
 // `number` is a view of `prompt`, and has a "," or "." at `offset`.
-bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t offset) {
+bool IsGroupSeparatorInVersion0(std::string_view prompt, std::string_view number, size_t offset) {
   const size_t last_offset = number.rfind(number[offset]);
   const size_t group_end = std::min(number.find_first_of(",.", last_offset + 1), number.size());
   if (group_end - last_offset - 1 != kGroupDigitCount) return false;
@@ -52,11 +52,58 @@ bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t o
   return number[offset] == ',' || !is_only_separator || IsEuroAmount(prompt, number);
 }
 
+// Returns whether `number`, a view of `prompt`, adjoins a comma that delimits fields, as in the CSV
+// row "Acme,4.125,36".
+bool IsInDelimitedRow(std::string_view prompt, std::string_view number) {
+  const std::string_view before(prompt.begin(), number.begin());
+  const std::string_view after(number.end(), prompt.end());
+  return before.ends_with(',') || (after.size() > 1 && after[0] == ',' && IsLetter(after[1]));
+}
+
+// Returns whether `number` has the form of 1.250, 1.250.000 or 1.250,50.
+bool HasPointGroups(std::string_view number) {
+  std::string_view groups = number.substr(0, number.find(','));
+  const size_t point_offset = groups.find('.');
+  if (number[0] == '0' || point_offset > kGroupDigitCount ||
+      number.find_first_of(",.", groups.size() + 1) != std::string_view::npos)
+    return false;
+  for (groups.remove_prefix(point_offset); groups.rfind('.', kGroupDigitCount) == 0;) {
+    if (groups.size() <= kGroupDigitCount) return false;
+    groups.remove_prefix(kGroupDigitCount + 1);
+  }
+  return groups.empty();
+}
+
+// Returns whether `prompt` has a number such as 12.500,00 or 1.250.000, or an amount such as
+// 80,50 € or 1.250 €.
+bool UsesPointGroups(std::string_view prompt) {
+  return std::ranges::any_of(ListNumbers(prompt), [&](std::string_view number) {
+    if (IsInDelimitedRow(prompt, number)) return false;
+    if (HasPointGroups(number))
+      return number.find('.') != number.find_last_of(",.") || IsEuroAmount(prompt, number);
+    return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
+  });
+}
+
+// `number` is a view of `prompt`, and has a "," or "." at `offset`.
+bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t offset,
+                      bool uses_point_groups) {
+  if (number[offset] == ',') {
+    // After a point, it is a decimal separator or ends a field.
+    return !number.substr(0, offset).contains('.') &&
+           IsGroupSeparatorInVersion0(prompt, number, offset);
+  }
+  const std::string_view after(number.end(), prompt.end());
+  return uses_point_groups && HasPointGroups(number) && !IsInDelimitedRow(prompt, number) &&
+         !after.starts_with('%') && !after.starts_with(" %");
+}
+
 // Returns whether `separator` is a decimal separator in any number of `prompt` that starts with
 // `digits` and `separator`, or no value if there is no such number.
 std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view digits,
-                                      char separator) {
+                                      char separator, int rule_version) {
   std::optional<bool> is_decimal;
+  const bool uses_point_groups = UsesPointGroups(prompt);
   for (const std::string_view number : ListNumbers(prompt)) {
     std::string leading_digits;
     for (size_t offset = 0; offset < number.size() && digits.starts_with(leading_digits);
@@ -64,7 +111,9 @@ std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view 
       if (kDigits.contains(number[offset])) {
         leading_digits += number[offset];
       } else if (number[offset] == separator && leading_digits == digits) {
-        if (!IsGroupSeparator(prompt, number, offset)) return true;
+        if (rule_version == 0 ? !IsGroupSeparatorInVersion0(prompt, number, offset)
+                              : !IsGroupSeparator(prompt, number, offset, uses_point_groups))
+          return true;
         is_decimal = false;
         break;
       }
@@ -105,7 +154,7 @@ bool IsIdentifierInPrompt(std::string_view prompt, std::string_view digits, char
 }  // namespace
 
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,
-                        bool is_in_string) {
+                        bool is_in_string, int rule_version) {
   if (StartsWithAsciiDigit(token) || std::ranges::count(kGroupSeparators, token) > 0) return false;
   if (token == "-" || token == "/" || token == ".") {
     // Section numbers such as 5.1.2 precede amounts such as 5.25 in many prompts.
@@ -113,7 +162,7 @@ bool IsNumberTerminator(std::string_view digits, std::string_view token, std::st
     if (IsIdentifierInPrompt(prompt, digits, token[0], min_digit_count)) return false;
   }
   if (token == "," || token == ".")
-    return IsDecimalInPrompt(prompt, digits, token[0]).value_or(token == ".");
+    return IsDecimalInPrompt(prompt, digits, token[0], rule_version).value_or(token == ".");
   // After a rejected magnitude, the model writes its zeros.
   std::string word;
   for (const char byte : token) {
@@ -137,7 +186,7 @@ std::set<std::string> ListNumberCompletions(std::string_view text, std::string_v
   for (const std::string_view number : numbers) {
     if (!number.starts_with(text.substr(0, head_size))) continue;
     // Alone, "EUR 1.085" can be an exchange rate.
-    if (!IsGroupSeparator(prompt, number, point_offset) ||
+    if (!IsGroupSeparatorInVersion0(prompt, number, point_offset) ||
         (number.size() == head_size && !has_decimal_comma))
       return {};
     // A model that ends the value after the 1.975 of 1.975.000 states it in millions.

@@ -6,6 +6,11 @@
 
 namespace seqsplit {
 
+// A stored response depends on every result of these functions, so each change adds a version:
+//   0  Release 0.3.0. It also replaces allowed tokens; see ListNumberCompletions.
+//   1  Replaces only rejected tokens, and distinguishes the fields of a CSV row from digit groups.
+inline constexpr int kNumberRuleVersion = 1;
+
 inline bool StartsWithAsciiDigit(std::string_view text) {
   return !text.empty() && text[0] >= '0' && text[0] <= '9';
 }
@@ -15,13 +20,13 @@ inline bool StartsWithAsciiDigit(std::string_view text) {
 // of 10-15, but false for the "," of 1,250 and for a magnitude such as " million". A "," or "." has
 // the meaning that it has after the same digits in `prompt`, or else its English one. False
 // inside an identifier of `prompt`, such as a telephone number; unless `is_in_string`, that needs
-// nine digits. Stored responses depend on every result.
+// nine digits.
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,
-                        bool is_in_string);
+                        bool is_in_string, int rule_version);
 
 // A response ends with `text`, such as "1.975", and the model continues it with `token`. If `text`
 // starts a number of `prompt` whose "." separates groups, returns what can follow to give a JSON
-// number that value: "50e3" for 1.975,50. Stored responses depend on every result.
+// number that value: "50e3" for 1.975,50. Only version 0 does that.
 std::set<std::string> ListNumberCompletions(std::string_view text, std::string_view token,
                                             std::string_view prompt);
 

@@ -109,6 +109,8 @@ json FormatSampling(const wire::SamplingSettings& sampling) {
       object["grammar"]["ends_number_at_separator"] = true;
     if (const std::string& marker = sampling.grammar().forbidden_call_marker(); !marker.empty())
       object["grammar"]["forbidden_call_marker"] = marker;
+    if (const int version = sampling.grammar().number_rule_version(); version != 0)
+      object["grammar"]["number_rule_version"] = version;
   }
   return object;
 }
@@ -124,6 +126,8 @@ wire::Grammar ParseGrammar(const JsonFields& fields) {
     grammar.set_ends_number_at_separator(fields.Get<bool>("ends_number_at_separator"));
   if (fields.Contains("forbidden_call_marker"))
     grammar.set_forbidden_call_marker(fields.Get<std::string>("forbidden_call_marker"));
+  if (fields.Contains("number_rule_version"))
+    grammar.set_number_rule_version(fields.Get<int>("number_rule_version"));
   return grammar;
 }
 

@@ -28,6 +28,8 @@ def test_prompt_states_an_integer_as_a_multiple_of_one(cluster, fields):
     record = node.request_json(f"/v1/records/{reply['id']}")
     prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
     assert (prompt.count(b'"multipleOf"'), prompt.count(b'"integer"')) == (2, 1)
+    assert prompt.count(b"without thousands separators") == 1
+    assert record["sampling"]["grammar"]["number_rule_version"] == 1
     message = reply["choices"][0]["message"]
     value = json.loads(message["content"] or message["tool_calls"][0]["function"]["arguments"])
     assert isinstance(value["type"], int)

@@ -30,6 +30,7 @@ bool Gateway::RefuseIfUnavailable(CallId call_id, bool is_later_choice) {
 
 void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
   if (RefuseIfUnavailable(call_id, call.is_later_choice)) return;
+  LimitNumberRuleVersion(context_.view, *call.header.mutable_sampling());
   streams_.emplace_back(context_, records_, call_id, std::move(call), /*is_speculative=*/false);
 }
 

@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 import subprocess
 import zipfile
 
@@ -118,3 +119,21 @@ def build_run(text):
 def build_paragraph(*runs, properties=""):
     content = "".join(run if run.startswith("<") else build_run(run) for run in runs)
     return f"<w:p><w:pPr>{properties}</w:pPr>{content}</w:p>"
+
+
+def build_annotated_docx(text):
+    """Returns a DOCX with the changes, comments and page breaks that `text` has as notation."""
+    runs, comments = [], ""
+    for index, part in enumerate(re.split(r"(\f| \[comment by .*?\]|\[\w+: .*?\])", text)):
+        label, _, content = part.strip(" []").partition(": ")
+        if index % 2 == 0:
+            runs.append(build_run(part))
+        elif part == "\f":
+            runs.append("<w:r><w:lastRenderedPageBreak/></w:r>")
+        elif label.startswith("comment by "):
+            attributes = f'w:id="{index}" w:author="{label.removeprefix("comment by ")}"'
+            comments += f"<w:comment {attributes}>{build_paragraph(content)}</w:comment>"
+            runs.append(f'<w:r><w:commentReference w:id="{index}"/></w:r>')
+        else:
+            runs.append(f"<w:{label[:3]}>{build_run(content)}</w:{label[:3]}>")
+    return build_docx(build_paragraph(*runs), comments=comments)

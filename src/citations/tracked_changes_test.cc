@@ -1,3 +1,5 @@
+#include "selection/tracked_changes.h"
+
 #include <gmock/gmock.h>
 
 #include "citations/citation_check.h"
@@ -54,6 +56,27 @@ TEST(TrackedChangesTest, SuperscriptOfAUnitMatchesTheConverterNotation) {
   for (const char* answer : {"“is 120 m² in total”", "“is 120 m^2 in total”"})
     EXPECT_EQ(CheckCitations(answer, {&kDocument, 1}).at(0).match, "is 120 m^2 in total");
   EXPECT_EQ(CheckCitations("“is 120 m³ in total”", {&kDocument, 1}).at(0).match, "");
+}
+
+TEST(TrackedChangesTest, ReadsTheCommentsWithBracketsThatRelease030Wrote) {
+  for (const std::string_view document :
+       {"The fee is $500 [comment by Ana [Legal]: Offer $900.] a month.",
+        "The fee is [inserted: $500 ［comment by Ana: Offer [$900].］ a month.]",
+        "The fee is [inserted: $500 ［comment by A.] [inserted: Bo: Offer [$900].］ a month.]"}) {
+    EXPECT_EQ(CheckCitations("$900", {&document, 1}).at(0).match, "") << document;
+    EXPECT_NE(CheckCitations("“is $500 a month”", {&document, 1}).at(0).match, "") << document;
+  }
+}
+
+// A scan from each marker to the end of the line would take minutes.
+TEST(TrackedChangesTest, FindsACommentAfterALineOfUnclosedMarkers) {
+  for (const char* marker : {"[comment: a ", "[comment by a ", "［comment: a ", "[deleted: a ",
+                             "[inserted: a ", "[comment by [a]"}) {
+    std::string text;
+    while (text.size() < 2 << 20) text += marker;
+    text += "\n[comment: b]";
+    EXPECT_THAT(ListComments(AcceptChanges(text)), testing::SizeIs(1)) << marker;
+  }
 }
 
 TEST(TrackedChangesTest, NoPassageStartsInsideADeletion) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "comparison/redline.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 namespace {
@@ -99,9 +100,8 @@ Comparison::Comparison(std::string_view old_text, std::string_view new_text)
     : old_document_(old_text, keys_),
       new_document_(new_text, keys_),
       alignment_(AlignWords(old_document_.words, new_document_.words)) {
-  for (const auto& [name, has_markup] :
-       {std::pair("old", old_document_.text.size() < old_text.size()),
-        std::pair("new", new_document_.text.size() < new_text.size())}) {
+  for (const auto& [name, has_markup] : {std::pair("old", HasChangesOrComments(old_text)),
+                                         std::pair("new", HasChangesOrComments(new_text))}) {
     if (!has_markup) continue;
     warnings_.push_back(
         fmt::format("The {} version has tracked changes or comments. It is compared with the "

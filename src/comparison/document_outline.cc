@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "documents/document.h"
+#include "documents/notation_escape.h"
 #include "selection/section_index.h"
 #include "selection/text_pattern.h"
 #include "selection/tracked_changes.h"
@@ -28,8 +29,8 @@ SectionStart LocateHeading(std::string_view text, const SectionReference& headin
   return {heading.label, heading.text.begin(), match ? (*match)[1] : heading.text};
 }
 
-// The converter puts a space beside each tracked change, also in "(60)" and before a comma. Removes
-// such spaces from the end of `prefix`, which precedes `suffix`.
+// A comment follows a space. Release 0.3.0 also put one beside each tracked change, as in "(60)"
+// and before a comma. Removes such spaces from the end of `prefix`, which precedes `suffix`.
 void RemoveNotationSpaces(std::string& prefix, std::string_view suffix) {
   static const TextPattern kAttachedSuffix(R"(^(?:[]),;:]|］|\.(?!\d)|(?:'|’)s\b))");
   static const TextPattern kPossessiveLetter(R"(^s\b)");
@@ -70,7 +71,7 @@ std::string ExtractCurrentText(std::string_view text) {
   for (size_t offset = 0; offset < text.size(); ++offset) {
     const char byte = text[offset];
     const bool is_removed = padded_text[offset] != byte || (is_in_notation && byte == ' ');
-    is_in_notation = is_removed && byte != ']';
+    is_in_notation = is_removed && byte != ']' && !text.substr(0, offset + 1).ends_with("］");
     if (is_removed && byte != kPageBreak) {
       follows_notation = true;
       continue;
@@ -85,7 +86,7 @@ std::string ExtractCurrentText(std::string_view text) {
       current_text += byte;
     }
   }
-  return JoinWrappedReferences(std::move(current_text));
+  return JoinWrappedReferences(UnescapeNotation(current_text));
 }
 
 std::string FormatLocation(const TextLocation& location) {

@@ -7,7 +7,7 @@
 namespace seqsplit {
 
 // Returns a converter's `text` with its tracked changes accepted and without its comments.
-// References are on one line. The result is shorter only if `text` has changes or comments.
+// References are on one line.
 std::string ExtractCurrentText(std::string_view text);
 
 struct SectionStart {

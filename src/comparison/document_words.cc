@@ -59,7 +59,7 @@ char ClassifyCharacter(int32_t code_point) {
 std::vector<ComparedWord> SplitWords(std::string_view text, WordKeys& keys) {
   // "\2" continues a character of several bytes.
   static const TextPattern kWord(
-      R"((\((?:\d{1,3}|[a-z]{1,2}|[ivx]{3,6}|[A-Z])\)|\[\d{1,3}\])"
+      R"((\((?:\d{1,3}|[a-z]{1,2}|[ivx]{3,6}|[A-Z])\)|\[\x02*+\d{1,3}\]\x02*+)"
       R"(|(?:\$\x02*+)?(?:(?<![^ ($])\.(?=\d))?[[:alnum:]][[:alnum:]\x01\x02]*+)"
       R"((?:(?:'\x02*+(?=[[:alnum:]])|(?<=\d)[.,:/](?=\d))[[:alnum:]\x01\x02]++){0,20}+%?))"
       R"(|_++|-{3,}+|\.{4,}+|[^ \x01\x02]\x02*+)");
@@ -193,6 +193,15 @@ void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view te
                 [&](const ComparedWord& word) { return notation.contains(word.text.begin()); });
 }
 
+// A row whose cells are all empty has no meaning. Accepting a row's deletion leaves one.
+void RemoveEmptyRows(std::vector<ComparedWord>& words, std::string_view text) {
+  static const TextPattern kEmptyRow(R"((?<![^\n])\f*+\|(?:[ \f]++\|)++(?![^\n]))");
+  for (const TextPattern::Match& row : kEmptyRow.FindAllMatches(text)) {
+    for (ComparedWord& word : SelectWords(words, row[0])) word.text.remove_suffix(1);
+  }
+  std::erase_if(words, [](const ComparedWord& word) { return word.text.empty(); });
+}
+
 }  // namespace
 
 ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
@@ -206,6 +215,7 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
   }
   MarkFootnotes(words, text);
   MarkHeadersAndFooters(words, text);
+  RemoveEmptyRows(words, text);
   std::ranges::stable_sort(words, {}, &ComparedWord::part);
 }
 

@@ -42,7 +42,7 @@ TEST(ConstrainedSamplingTest, DrawsAllowedTokensInTheirOriginalProportions) {
 // and then the end of the answer.
 std::string SampleAnswer(const char* schema, std::string_view intended_text,
                          std::string_view prompt, int number_rule_version = kNumberRuleVersion,
- bool ends_number_at_separator = true) {
+                         bool ends_number_at_separator = true) {
   const Tokenizer tokenizer = Tokenizer::CreateByteTokenizer();
   wire::Grammar grammar = BuildAnswerGrammar({.text_schema = schema}, {}, tokenizer);
   grammar.set_number_rule_version(number_rule_version);
@@ -81,12 +81,12 @@ TEST(ConstrainedSamplingTest, JoinsDigitsOnlyAcrossAGroupSeparator) {
                                                {"1.250", "1.250 €", "1250"},
                                                {"12.500,40", "12.500,40", "12500"},
                                                {"1.250", "1.250 m², für 12.500,00 €", "1250"},
-{"1.250", "1.250 m² für 80,50 €", "1250"},
-{"3.125", "3.125 % von 12.500,00 €", "3"},
-{"2.375", "2.375 acres for $1,250.00", "2"},
-{"4.125", "Acme,4.125,36", "4"},
-{"4.125", "[4.125,4.250]", "4"},
-{"4'200", "", "4200"}}) {
+                                               {"1.250", "1.250 m² für 80,50 €", "1250"},
+                                               {"3.125", "3.125 % von 12.500,00 €", "3"},
+                                               {"2.375", "2.375 acres for $1,250.00", "2"},
+                                               {"4.125", "Acme,4.125,36", "4"},
+                                               {"4.125", "[4.125,4.250]", "4"},
+                                               {"4'200", "", "4200"}}) {
     EXPECT_EQ(SampleAnswer(kIntegerSchema, intended_text, prompt), expected) << prompt;
   }
 }
@@ -123,7 +123,9 @@ TEST(ConstrainedSamplingTest, RuleVersion0CompletesANumberWhosePointSeparatesGro
              {"1.975", "1.975% of 1.975,50 €", 1.975},
              {"0.125", "0.125 € und 80,50 €", 0.125},
              {"1.5", "1.975,50 €", 1.5}}) {
-      EXPECT_EQ(std::stod(SampleAnswer(normalized_schema.c_str(), intended_text, prompt, /*number_rule_version=*/0)), expected)
+      EXPECT_EQ(std::stod(SampleAnswer(normalized_schema.c_str(), intended_text, prompt,
+                                       /*number_rule_version=*/0)),
+                expected)
           << prompt;
     }
   }
@@ -160,7 +162,8 @@ TEST(ConstrainedSamplingTest, KeepsAllDigitGroupsOfAnIdentifier) {
 }
 
 TEST(ConstrainedSamplingTest, GrammarOfAnEarlierReleaseKeepsItsTokens) {
-  EXPECT_EQ(SampleAnswer(kIntegerSchema, "975.50", "", /*number_rule_version=*/0, /*ends_number_at_separator=*/false),
+  EXPECT_EQ(SampleAnswer(kIntegerSchema, "975.50", "", /*number_rule_version=*/0,
+                         /*ends_number_at_separator=*/false),
             "97550");
 }
 

@@ -8,10 +8,15 @@ namespace seqsplit {
 namespace {
 
 // A change is on one line. If its own brackets are unbalanced, it ends at the next closing one.
+// `nested_guard` precedes the text of an inner pair. (*SKIP) omits the rest of a line that has no
+// closing bracket, so the time is linear.
+std::string BuildNotationPattern(const std::string& label, const std::string& nested_guard) {
+  return R"(\[)" + label + R"(: (?|((?:[^][\n]++|\[)" + nested_guard +
+         R"([^][\n]*+\])*+)\]|([^]\n]*+)(*SKIP)\]))";
+}
+
 TextPattern CompileChangePattern(const std::string& label) {
-  return TextPattern(
-      R"(\[)" + label +
-      R"(: (?|((?:[^][\n]++|\[(?!deleted: |inserted: )[^][\n]*+\])*+)|([^]\n]*+))\])");
+  return TextPattern(BuildNotationPattern(label, "(?!deleted: |inserted: )"));
 }
 
 const TextPattern& GetDeletionPattern() {
@@ -58,8 +63,17 @@ std::vector<std::string_view> ListInsertions(std::string_view text) {
 }
 
 std::vector<std::string_view> ListComments(std::string_view text) {
-  static const TextPattern kComment = CompileChangePattern(R"(comment(?: by [^]:\n]{1,200}+)?)");
+  // Release 0.3.0 wrote a name's brackets unescaped. Inside a change, it wrote those of a comment
+  // as fullwidth ones if the comment had a bracket.
+  static const TextPattern kComment(
+      BuildNotationPattern(R"(comment(?: by (?:[^][:\n]++|:(?! )|\[[^][\n]*+\])++)?)", "") +
+      R"(|［comment(?:: | by )(?:(?:(?!［comment|］)[^\n])*+］)++)");
   return ListMatches(kComment, text);
+}
+
+bool HasChangesOrComments(std::string_view text) {
+  return GetDeletionPattern().OccursIn(text) || GetInsertionPattern().OccursIn(text) ||
+         !ListComments(text).empty();
 }
 
 std::string AcceptChanges(std::string_view text) {
@@ -67,7 +81,7 @@ std::string AcceptChanges(std::string_view text) {
 }
 
 std::string RejectChanges(std::string_view text) {
-  static const TextPattern kNumber(R"(^ \d)");
+  static const TextPattern kNumber(R"(^ ?\d)");
   std::string result = ResolveChanges(text, GetDeletionPattern(), GetInsertionPattern());
   // A number directly after a deletion can be its unmarked replacement, so it stays separate.
   for (const std::string_view deletion : ListDeletions(text)) {

@@ -14,6 +14,8 @@ std::vector<std::string_view> ListDeletions(std::string_view text);
 std::vector<std::string_view> ListInsertions(std::string_view text);
 std::vector<std::string_view> ListComments(std::string_view text);
 
+bool HasChangesOrComments(std::string_view text);
+
 // Returns `text` with spaces in place of its deletions and of the brackets and labels of its
 // insertions. All other bytes keep their offsets.
 std::string AcceptChanges(std::string_view text);

@@ -8,6 +8,7 @@ import random
 import openai
 import pytest
 from api_support import CHAT_PATH, build_chat_body, build_pdf, create_openai_client, read_prompt
+from document_support import build_annotated_docx
 from library_support import LibraryUser, build_file_question, encode_form
 
 
@@ -63,7 +64,7 @@ def test_file_id_part_gives_the_prompt_of_the_same_bytes(cluster):
 
 def test_text_has_typed_ranges(user):
     text = "Prix: 5 € [deleted: net] [inserted: gross]\fTerm [comment by Bo: Long.]"
-    file = user.upload_file(None, text.encode())
+    file = user.upload_file(None, build_annotated_docx(text))
     reply = user.request_json("GET", f"/v1/files/{file['id']}/text")
     encoded = reply["text"].encode()
     assert [

@@ -7,6 +7,7 @@ from email.message import EmailMessage
 from answers.test_citation_documents import DEPOSIT_QUESTION, LEASE_WITH_LABEL, find_deposit_match
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, build_pdf
 from browser_support import read_responses
+from document_support import build_annotated_docx
 from local_cluster import wait_until
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
@@ -86,7 +87,8 @@ def test_page_and_export_show_where_each_citation_is(page, staff_key, tmp_path):
         " or $800": "only in a comment in harlow.txt",
         " or $50": "only in your question",
     }
-    page.drop_file("harlow.txt", b"The fee is [deleted: $700] $900 [comment by Ana: Say $800.]")
+    text = "The fee is [deleted: $700] $900 [comment by Ana: Say $800.]"
+    page.drop_file("harlow.txt", build_annotated_docx(text))
     page.drop_file("hosting.pdf", build_pdf(["Pay $900.", "Our liability is limited to $900."]))
     page.browser.execute_script(force_answer_script, f" {''.join(labels_by_text)} ")
     page.ask_question("Is the fee $50?", token_count=None)

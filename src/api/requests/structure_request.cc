@@ -61,7 +61,8 @@ bool RestateIntegerTypes(ordered_json& schema) {
 }
 
 // Turns `schema` into the form that the prompt states. Without the instruction, a model copies the
-// 1.975 of "1.975,50 €", which is a valid number. See journal/bugs/grammar-replaced-right-numbers.md.
+// 1.975 of "1.975,50 €", which is a valid number. See
+// journal/bugs/grammar-replaced-right-numbers.md.
 void RestateNumberTypes(ordered_json& schema) {
   if (!RestateIntegerTypes(schema)) return;
   ordered_json& description = schema["description"];

@@ -141,6 +141,7 @@ Result<Document> ExtractText(std::string_view bytes, const std::string& text_enc
   --nesting_depth;
   if (!document) return document;
   document->text = NormalizeLines(document->text);
+  if (nesting_depth == 0) document->text = FinishNotation(document->text);
   if (document->text.empty()) {
     return MakeError(ErrorCode::kDataCorrupt, "The file has no text.{}",
                      document->warnings.empty() ? "" : " " + document->warnings.front());
@@ -190,7 +191,7 @@ void RenderDocumentMarks(Document& document) {
   const bool has_deletion = HasMark(Mark::kDeleted, document.text);
   document.text = RenderMarks(document.text);
   // Deleted white space has no notation.
-  if (has_deletion && document.text.contains("[deleted: ")) {
+  if (has_deletion && HasRenderedDeletion(document.text)) {
     AddWarning(
         document,
         "The file is a redline. Text that is deleted or struck through is marked as deleted.");

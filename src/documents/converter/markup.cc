@@ -5,16 +5,21 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 #include <cstring>
 #include <set>
 #include <vector>
+
+#include "documents/notation_escape.h"
 
 namespace seqsplit {
 namespace {
 
 constexpr char kFirstMarkCode = '\x10';
 constexpr int kMarkCount = 5;
+// Until FinishNotation, these stand for the brackets of a change or a comment.
+constexpr char kNotationBegin = '\x0E', kNotationEnd = '\x0F';
 constexpr std::string_view kWhiteSpace = " \t\n\r\f";
 
 // kStruck is a deletion without Mark::kTracked.
@@ -56,17 +61,27 @@ std::vector<Span> SplitSpans(std::string_view text) {
   std::vector<Span> spans;
   std::array<int, kMarkCount> depths{};
   const auto is_open = [&](Mark mark) { return depths[static_cast<int>(mark)] > 0; };
-  for (const char character : text) {
+  bool is_in_notation = false;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
     if (IsMarkCode(character)) {
       depths[(character - kFirstMarkCode) / 2] += character % 2 == 0 ? 1 : -1;
       continue;
     }
     const Change deletion = is_open(Mark::kTracked) ? Change::kDeleted : Change::kStruck;
-    const Change change = is_open(Mark::kDeleted)    ? deletion
-                          : is_open(Mark::kInserted) ? Change::kInserted
-                                                     : Change::kNone;
+    Change change = is_open(Mark::kDeleted)    ? deletion
+                    : is_open(Mark::kInserted) ? Change::kInserted
+                                               : Change::kNone;
     char script = is_open(Mark::kSuperscript) ? '^' : is_open(Mark::kSubscript) ? '_' : '\0';
     if (kWhiteSpace.contains(character)) script = 0;
+    // A comment and the space before it are no part of the change in which it is anchored.
+    is_in_notation |= character == kNotationBegin ||
+                      (character == ' ' && text.substr(index + 1).starts_with(kNotationBegin));
+    if (is_in_notation) {
+      change = Change::kNone;
+      script = 0;
+    }
+    if (character == kNotationEnd || character == '\n') is_in_notation = false;
     if (spans.empty() || spans.back().change != change || spans.back().script != script) {
       spans.push_back({{}, change, script});
     }
@@ -225,9 +240,15 @@ void AppendChange(std::string& output, std::string_view label, std::string_view 
            !(kWhiteSpace.contains(text[end]) && std::string_view(".;?!").contains(text[end - 1]))) {
       ++end;
     }
-    if (!output.empty() && !kWhiteSpace.contains(output.back())) output += ' ';
-    output += fmt::format("[{}: {}]", label, EscapeBrackets(text.substr(begin, end - begin)));
+    output += fmt::format("{}{}: {}{}", kNotationBegin, label,
+                          EscapeBrackets(text.substr(begin, end - begin)), kNotationEnd);
   }
+}
+
+std::string RestoreBrackets(std::string text) {
+  std::ranges::replace(text, kNotationBegin, '[');
+  std::ranges::replace(text, kNotationEnd, ']');
+  return text;
 }
 
 }  // namespace
@@ -259,7 +280,9 @@ std::string OpenMarks::ExcludeText(std::string_view text) const {
 }
 
 std::string RemoveMarks(std::string text) {
-  std::erase_if(text, IsMarkCode);
+  std::erase_if(text, [](char code) {
+    return IsMarkCode(code) || code == kNotationBegin || code == kNotationEnd;
+  });
   return text;
 }
 
@@ -272,18 +295,38 @@ std::string RenderMarks(std::string_view marked_text) {
     }
   }
   std::string output;
+  char last_current_byte = ' ';  // Of the text with its changes accepted.
   for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
     while (end < text.size() && changes[end] == changes[begin]) ++end;
     const std::string_view range(&text[begin], end - begin);
+    const bool is_deleted = changes[begin] == Change::kDeleted;
+    // A space is added only where the accepted text has one, or has two separate words.
+    const bool follows_space = kWhiteSpace.contains(last_current_byte);
+    const bool starts_word = IsAlphanumeric(range[0]) || range[0] == '$';
+    const bool needs_space =
+        changes[begin] == Change::kNone
+            ? starts_word && (follows_space || IsAlphanumeric(last_current_byte))
+            : follows_space && !kWhiteSpace.contains(range[0]);
+    if (needs_space && output.ends_with(kNotationEnd)) output += ' ';
     if (changes[begin] == Change::kNone) {
-      if (output.ends_with(']') && (IsAlphanumeric(range[0]) || range[0] == '$')) output += ' ';
       output += range;
     } else {
-      AppendChange(output, changes[begin] == Change::kDeleted ? "deleted" : "inserted", range);
+      AppendChange(output, is_deleted ? "deleted" : "inserted", range);
+    }
+    if (!is_deleted) {
+      last_current_byte = range.back();
+    } else if (kWhiteSpace.contains(range[0]) || kWhiteSpace.contains(range.back())) {
+      last_current_byte = ' ';
     }
   }
   return output;
 }
+
+bool HasRenderedDeletion(std::string_view text) {
+  return text.contains(kNotationBegin + std::string("deleted: "));
+}
+
+std::string FinishNotation(std::string_view text) { return RestoreBrackets(EscapeNotation(text)); }
 
 std::string JoinLines(std::string_view text) {
   std::string line;
@@ -317,8 +360,13 @@ std::string FormatAnnotation(std::string_view label, std::string_view text) {
 
 std::string FormatComment(std::string_view author, std::string_view text) {
   std::string comment = " ";
-  AppendChange(comment, author.empty() ? "comment" : "comment by " + JoinLines(author),
-               JoinLines(text));
+  std::string name = JoinLines(RemoveMarks(std::string(author)));
+  // Any of these could end the name.
+  for (const auto& [sign, replacement] : {std::pair("[", "［"), {"]", "］"}, {":", "："}})
+    boost::replace_all(name, sign, replacement);
+  // A change inside a comment is a part of its text.
+  AppendChange(comment, name.empty() ? "comment" : "comment by " + name,
+               JoinLines(RestoreBrackets(RenderMarks(text))));
   return comment;
 }
 

@@ -34,12 +34,19 @@ class OpenMarks {
   std::string begin_codes_;
 };
 
-// Returns `text` from a file without the control characters that MarkText uses.
+// Returns `text` from a file without the control characters that MarkText and RenderMarks use.
 std::string RemoveMarks(std::string text);
 
 // Writes marks as "[deleted: a]", "[inserted: b]", "10^6", "CO_2" and "2 1/2". Each sentence of a
 // change is marked separately, so that a deleted sentence is recognizable outside its context.
 std::string RenderMarks(std::string_view text);
+
+bool HasRenderedDeletion(std::string_view text);
+
+// RenderMarks and FormatComment write control characters for their brackets. This replaces those,
+// and escapes the file's own text that looks like their notation. Call it once, on the outermost
+// file's text.
+std::string FinishNotation(std::string_view text);
 
 // Returns `text` on one line, with single spaces.
 std::string JoinLines(std::string_view text);

@@ -12,6 +12,7 @@
 #include "documents/converter/ascii_text.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/latin_alphabets.h"
+#include "documents/converter/markup.h"
 
 namespace seqsplit {
 namespace {
@@ -290,7 +291,7 @@ Result<Document> DecodePlainText(std::string_view bytes, std::string encoding) {
         std::ranges::count(text, '\n') + 1, encoding);
   }
   RestoreCurrencySigns(text, encoding);
-  return Document{.text = std::move(text)};
+  return Document{.text = RemoveMarks(std::move(text))};
 }
 
 }  // namespace seqsplit

@@ -87,7 +87,7 @@ std::optional<std::string> ExtractDocxObject(const DocxPackage& package, pugi::x
         ExtractNestedFile(document, path.filename().string(), CropPicture(element, *bytes));
     if (text.empty() && can_be_decoration) document.warnings.resize(warning_count);
     std::erase(text, kPageBreak);
-    return text.empty() ? FormatAnnotation("not read", label) : "\n" + RemoveMarks(text) + "\n";
+    return text.empty() ? FormatAnnotation("not read", label) : "\n" + text + "\n";
   };
   if (name == "altChunk") return extract_file("id", "document");
   if (name == "OLEObject" || name == "objectEmbed" || name == "objectLink") {

@@ -492,10 +492,13 @@ class DocxTextExtractor {
   std::string ReferToNote(pugi::xml_node reference, const std::string& kind, const char* format) {
     const bool has_custom_mark = reference.attribute("customMarkFollows").as_bool();
     const auto start = static_cast<int16_t>(GetNoteProperty(kind, "numStart").as_int(1));
+    // A deleted note has the next note's number, so the others have those of the accepted text.
+    const int note_index = note_counts_[kind];
+    if (!has_custom_mark && !IsInDeletion(reference)) ++note_counts_[kind];
     const std::string label = fmt::format(
         "[{}]", has_custom_mark
                     ? reference.parent().child_value("t")
-                    : FormatListNumber(start + note_counts_[kind]++,
+                    : FormatListNumber(start + note_index,
                                        GetNoteProperty(kind, "numFmt").as_string(format)));
     notes_.push_back({label, has_custom_mark ? reference.parent().child_value("t") : label,
                       notes_by_kind_[kind][reference.attribute("id").value()],

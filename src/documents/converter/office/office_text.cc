@@ -33,6 +33,17 @@ void DecodeOpaqueFields(pugi::xml_node part) {
   }
 }
 
+// The import of RTF loses the deletion of a paragraph's mark, so a deleted clause would keep its
+// number.
+void RestoreDeletedParagraphMarks(pugi::xml_node part) {
+  for (const pugi::xpath_node& paragraph :
+       part.select_nodes(".//p[del and pPr and not(.//r[not(ancestor::del)]/*[not(self::rPr)])]")) {
+    pugi::xml_node properties = paragraph.node().child("pPr");
+    (properties.child("rPr") ? properties.child("rPr") : properties.append_child("rPr"))
+        .append_child("del");
+  }
+}
+
 }  // namespace
 
 Result<std::string> ExportOfficeFile(std::string_view bytes, std::string_view extension,
@@ -72,6 +83,7 @@ Result<Document> ExtractOfficeText(std::string_view bytes, std::string_view exte
                             ExportOfficeFile(bytes, extension, "docx"));
   SEQSPLIT_ASSIGN_OR_RETURN(const DocxPackage package, DocxPackage::Open(docx_bytes));
   if (prepared && extension != "odt") DecodeListLevels(package.GetPart("numbering"));
+  if (extension == "rtf") RestoreDeletedParagraphMarks(package.GetPart("officeDocument"));
   for (const char* type : {"officeDocument", "footnotes", "endnotes"})
     DecodeOpaqueFields(package.GetPart(type));
   Document result = ExtractDocxPackageText(

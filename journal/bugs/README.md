@@ -2,6 +2,8 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [`extract` cleared right values, confirmed other dates, and rounded long integers](extract-cleared-and-confirmed-wrongly.md)
+- [A right value read "Not found"](rejected-value-read-not-found.md)
 - [A restricted person's contexts reached workers after they left a matter](former-restricted-members-contexts.md)
 - [`seqsplit audit` printed a name's terminal controls](names-acted-on-the-terminal.md)
 - [A stop string dropped a second tool call, and moved thinking into the answer](stop-string-hid-a-cut-call.md)

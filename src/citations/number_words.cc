@@ -30,14 +30,17 @@ int FindNumber(std::span<const std::string_view> names, std::string_view word) {
   return name == names.end() ? 0 : static_cast<int>(name - names.begin()) + 1;
 }
 
-// Returns 0 for another word.
-int ParseNumberWord(std::string_view word) {
+int ParseMonthName(std::string_view word) {
   static const TextPattern kMonth(
       R"(^(?=[A-Z])(?i:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?)"
       R"(|sept?|oct(?:ober)?|nov|dec|(?:sept|nov|dec)ember)$)");
+  return kMonth.OccursIn(word) ? FindNumber(kMonths, word.substr(0, 3)) : 0;
+}
+
+// Returns 0 for another word.
+int ParseNumberWord(std::string_view word) {
   return std::max({FindNumber(kCardinals, word), FindNumber(kOrdinals, word),
-                   10 * FindNumber(kTens, word),
-                   kMonth.OccursIn(word) ? FindNumber(kMonths, word.substr(0, 3)) : 0});
+                   10 * FindNumber(kTens, word), ParseMonthName(word)});
 }
 
 void NormalizeDigits(std::u32string& key) {
@@ -73,6 +76,8 @@ std::vector<TextWord> ListNormalizedWords(std::string_view text) {
   }
   return words;
 }
+
+bool IsMonthName(const TextWord& word) { return ParseMonthName(word.source) > 0; }
 
 std::string BuildNumberWordPattern(bool is_ordinal) {
   return fmt::to_string(fmt::join(is_ordinal ? kOrdinals : kCardinals, "|"));

@@ -14,6 +14,8 @@ std::vector<TextWord> ListNormalizedWords(std::string_view text);
 
 inline bool IsNumber(const TextWord& word) { return word.key[0] >= '0' && word.key[0] <= '9'; }
 
+bool IsMonthName(const TextWord& word);
+
 // Returns the alternatives "one|two|..." or "first|second|...", up to 19.
 std::string BuildNumberWordPattern(bool is_ordinal);
 

@@ -21,7 +21,7 @@ using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
 // Changes when the same answers give other results, so that those files are read again.
-constexpr char kResultKeySuffix[] = "-4";
+constexpr char kResultKeySuffix[] = "-5";
 constexpr std::chrono::seconds kOutputInterval(5);
 constexpr std::string_view kProgressSuffix = ".progress";
 
@@ -47,8 +47,9 @@ Result<std::string> CheckOutputIsOwn(const fs::path& output_path) {
 
 bool IsEarlierOutput(const fs::path& path) {
   std::error_code ignored_error;
-  return path.string().ends_with(kProgressSuffix) ||
-         fs::exists(GetProgressPath(path), ignored_error);
+  const fs::path output_path =
+      path.extension() == kProgressSuffix ? fs::path(path).replace_extension() : path;
+  return fs::exists(GetOutputHashesPath(output_path), ignored_error);
 }
 
 class DirectoryRun {

@@ -92,25 +92,28 @@ json ExtractField(std::string_view document, const json& value, std::string_view
   return ExtractFields(schema, document, AddVerdicts(generate_value, verdict)).value()["x"];
 }
 
-TEST(FieldExtractionTest, ValueFromAClauseAboutAnotherMatterIsNotFound) {
+TEST(FieldExtractionTest, RejectedValueIsMarkedAndNeverNotFound) {
   constexpr char kClause[] = "A party in breach has 10 days to cure it";
   const std::string document = fmt::format("Cover.\f{}. Texas law governs.", kClause);
   const auto extract_rejected = [&](const json& value, std::string_view quote) {
     return ExtractField(document, value, quote, json::object(), {"No,"});
   };
   const json field = extract_rejected("10 days", "has 10 days");
-  EXPECT_EQ(field["status"], "not_found");
-  EXPECT_EQ(field["value"], nullptr);
+  EXPECT_EQ(field["status"], "unsupported");
+  EXPECT_EQ(field["value"], "10 days");
+  EXPECT_EQ(field["page"], nullptr);
   EXPECT_EQ(field["closest_passage"], json({{"page", 2}, {"quote", kClause}}));
   EXPECT_EQ(extract_rejected("There is no such right, only one for cause", kClause)["status"],
-            "not_found");
-  // The model did not cite this occurrence, so its rejection does not show that the value is
-  // absent.
+            "unsupported");
   EXPECT_EQ(extract_rejected("10 days", "invented")["status"], "unsupported");
   EXPECT_EQ(extract_rejected(true, "invented")["status"], "unsupported");
   EXPECT_EQ(extract_rejected(true, kClause)["status"], "unsupported");
   EXPECT_EQ(ExtractField(document, "No", kClause, {{"type", "boolean"}})["value"], false);
-  EXPECT_EQ(extract_rejected(false, "invented")["status"], "not_found");
+  EXPECT_EQ(extract_rejected(false, "invented")["status"], "unsupported");
+  EXPECT_EQ(extract_rejected(false, "")["status"], "not_found");
+  const json rejected_no = ExtractField(document, "No", kClause, {{"type", "boolean"}}, {"Wrong"});
+  EXPECT_EQ(rejected_no["status"], "unsupported");
+  EXPECT_EQ(rejected_no["value"], false);
 }
 
 TEST(FieldExtractionTest, UncertainConfirmationMarksTheValue) {
@@ -143,6 +146,35 @@ TEST(FieldExtractionTest, StatementOfAbsenceIsNull) {
             "unknown");
   for (const char* text : {"No", "Not permitted", "Null Island Ltd.", "東京", "No pets"})
     EXPECT_EQ(ExtractField(kDocument, text, "")["value"], text);
+}
+
+TEST(FieldExtractionTest, StatementOfTheDocumentIsNoAbsence) {
+  constexpr char kDocument[] =
+      "The price is $[***].\n\nBreakfast is not provided. No parking is provided. The fee is nil.";
+  for (const auto& [value, quote] :
+       {std::pair("No parking is provided.", "No parking is provided."),
+        {"Not provided", "Breakfast is not provided"},
+        {"nil", "The fee"},
+        {"[***]", "A price of $[***]"}})
+    EXPECT_EQ(ExtractField(kDocument, value, quote)["value"], value);
+}
+
+TEST(FieldExtractionTest, GivesNoPageForAnotherDateOrSign) {
+  const auto has_page = [](const std::string& stated_value, const json& value) {
+    return ExtractField("It is " + stated_value + " here.", value, "It is")["page"] != nullptr;
+  };
+  for (const char* date : {"March 4, 2025", "the 4th day of March, 2025", "2025-03-04"}) {
+    for (const char* value : {"4 March 2025", "2025-03-04", "3/4/2025", "March 2025"})
+      EXPECT_TRUE(has_page(date, value)) << date << " " << value;
+    for (const char* value : {"April 3, 2025", "2025-04-03", "April 4, 2025", "April 2025"})
+      EXPECT_FALSE(has_page(date, value)) << date << " " << value;
+  }
+  EXPECT_FALSE(has_page("5%", "-5%"));
+  EXPECT_FALSE(has_page("-5%", "5%"));
+  EXPECT_FALSE(has_page("-$500", 500));
+  EXPECT_TRUE(has_page("-5%", "-5%"));
+  EXPECT_TRUE(has_page("3-5 days", "5 days"));
+  EXPECT_TRUE(has_page("thirty (30) days", "30 days"));
 }
 
 TEST(FieldExtractionTest, GivesAPageOnlyWhereTheValueIs) {

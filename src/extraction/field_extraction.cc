@@ -1,10 +1,12 @@
 #include "extraction/field_extraction.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <future>
 #include <utility>
 
+#include "base/exact_json.h"
 #include "documents/document.h"
 #include "extraction/list_merge.h"
 #include "extraction/value_source.h"
@@ -24,8 +26,6 @@ constexpr int kVerdictTokenCount = 2;  // Markdown emphasis can precede the word
 // With the 8B model, right periods had over 0.99, and half of the wrong ones under 0.97. Right
 // Booleans had as little as 0.76, so it does not apply to those. See journal/review-cells.md.
 constexpr double kMinConfirmationProbability = 0.98;
-
-enum class Verdict : uint8_t { kAccepted, kUncertain, kRejected };
 
 // Returns an offset near the middle of `text`: after a line if possible, or else after a word.
 size_t FindSplitOffset(std::string_view text) {
@@ -54,8 +54,8 @@ bool StatesAbsence(std::string_view text) {
 bool IsEmpty(const json& value) { return value.empty() || value == ""; }
 
 int RankField(const json& field) {
-  if (field.at("status") == "not_found") return field.contains("closest_passage") ? 1 : 0;
-  return field.at("status") == "found" ? 3 : 2;
+  if (field.at("status") == "not_found") return 0;
+  return field.at("status") == "found" ? 2 : 1;
 }
 
 json BuildField(const char* status, json value, json page = nullptr, json quote = nullptr) {
@@ -117,7 +117,7 @@ class FieldReader {
     for (const bool is_retry : {false, true}) {
       SEQSPLIT_ASSIGN_OR_RETURN(const ModelAnswer reply,
                                 generate_answer_(schema_.BuildRequest(name_, view, is_retry)));
-      json answer = json::parse(reply.text, nullptr, /*allow_exceptions=*/false);
+      json answer = ParseJsonKeepingDigits(reply.text);
       if (answer.is_object()) return answer;
     }
     return MakeError(ErrorCode::kDataCorrupt, "the model twice ended its answer before the value");
@@ -125,34 +125,38 @@ class FieldReader {
 
   // For an absent clause, a model cites the most similar one, such as the period to cure a breach
   // in place of a notice period. It recognises the difference when it reads only that passage.
-  Result<Verdict> RequestVerdict(std::string_view passage, const json& value) const {
-    static const TextPattern kNegativeVerdict(R"((?i)^\W*no\b)");
+  // Returns whether the model confirms `value`.
+  Result<bool> RequestVerdict(std::string_view passage, const json& value) const {
+    static const TextPattern kNegativeVerdict(R"((?i)^\W*(?:no|wrong)\b)");
     static const TextPattern kPositiveVerdict(R"((?i)^\W*yes\b)");
+    // Asked for Yes or No about the proposed answer "No", a model answers the question again.
     const std::string prompt = fmt::format(
         "Passage of a document:\n{}\n\nQuestion: {}\nProposed answer: {}\n\nDoes the passage "
-        "expressly give this answer to exactly this question? Say No if it is about a different "
-        "matter or situation. Answer Yes or No.",
-        passage, schema_.FormatQuestion(name_), FormatValue(value));
+        "expressly give this answer to exactly this question? {}",
+        passage, schema_.FormatQuestion(name_), FormatValue(value),
+        value.is_boolean()
+            ? "Say Right if the proposed answer follows from the passage. Say Wrong if it does "
+              "not, or if the passage is about a different matter. Answer Right or Wrong."
+            : "Say No if it is about a different matter or situation. Answer Yes or No.");
     // In the flex tier, this short request would wait for every document that is queued before it.
     ModelRequest request = BuildDocumentRequest({}, prompt, kVerdictTokenCount);
     request.erase("service_tier");
     request["deadline_ms"] = kVerdictDeadlineMs;
     request["logprobs"] = true;
     SEQSPLIT_ASSIGN_OR_RETURN(const ModelAnswer answer, generate_answer_(request));
-    if (kNegativeVerdict.OccursIn(answer.text)) return Verdict::kRejected;
+    if (kNegativeVerdict.OccursIn(answer.text)) return false;
     const bool is_uncertain = !value.is_boolean() && kPositiveVerdict.OccursIn(answer.text) &&
                               std::exp(answer.first_token_logprob) < kMinConfirmationProbability;
-    return is_uncertain ? Verdict::kUncertain : Verdict::kAccepted;
+    return !is_uncertain;
   }
 
   // Replaces each statement of absence in `value` with null, and removes it from a list. It stays
-  // if the field's schema lists it, or if `quote` shows that the document says so.
-  void ClearAbsentValues(json& value, std::string_view quote,
-                         const ValueSourceFinder& finder) const {
+  // if the field's schema lists it, or if the document says so in `cited_text`.
+  void ClearAbsentValues(json& value, std::string_view cited_text) const {
     if (value.is_structured()) {
       for (auto member = value.begin(); member != value.end();) {
         const bool is_listed_text = value.is_array() && member->is_string();
-        ClearAbsentValues(*member, quote, finder);
+        ClearAbsentValues(*member, cited_text);
         const bool is_removed =
             is_listed_text && member->is_null() && !HasSchemaString("prefixItems");
         member = is_removed ? value.erase(member) : std::next(member);
@@ -160,10 +164,12 @@ class FieldReader {
     } else if (value.is_string() && value != "" &&
                StatesAbsence(value.get_ref<const std::string&>())) {
       const std::string text = value;
-      const std::optional<ValueSource> source = finder.FindSource(value, quote);
-      const bool is_quoted =
-          source && source->is_cited && quote.size() > text.size() && quote.contains(text);
-      if (text == "null" || (!is_quoted && !HasSchemaString(text))) value = nullptr;
+      const std::vector<std::vector<TextWord>> fragments = {ListTextWords(text)};
+      // A redacted amount, such as "[***]", has no words, and a single dash occurs anywhere.
+      const bool is_stated = fragments[0].empty()
+                                 ? text.size() > 1 && document_.text.contains(text)
+                                 : !FindFragments(ListTextWords(cited_text), fragments).empty();
+      if (boost::iequals(text, "null") || (!is_stated && !HasSchemaString(text))) value = nullptr;
     }
   }
 
@@ -179,27 +185,24 @@ class FieldReader {
     const json& quote_json = answer.at("verbatim_quote");
     const std::string quote = quote_json.is_null() || quote_json == "null" ? "" : quote_json;
     const ValueSourceFinder finder(part);
-    ClearAbsentValues(value, quote, finder);
+    const std::optional<ValueSource> quote_source = finder.FindSource(nullptr, quote);
+    ClearAbsentValues(value, quote_source ? quote_source->quote : "");
     if (IsEmpty(value)) return BuildField("not_found", value);
 
-    const bool is_optional = !schema_.IsRequired(name_);
     const std::optional<ValueSource> value_source = finder.FindSource(value, quote);
     // A number that the passage lacks needs no verdict. Other text can be a statement of absence.
     const bool has_digit = value.dump().find_first_of("0123456789") != std::string::npos;
     const std::optional<ValueSource> source =
-        value_source || has_digit ? value_source : finder.FindSource(nullptr, quote);
+        value_source || has_digit ? value_source : quote_source;
     if (!source) {
-      const bool is_absent = is_optional && value == false;
+      const bool is_absent = !schema_.IsRequired(name_) && value == false && quote.empty();
       return is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
     }
-    SEQSPLIT_ASSIGN_OR_RETURN(const Verdict verdict, RequestVerdict(source->quote, value));
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_confirmed, RequestVerdict(source->quote, value));
     const auto page = 1 + std::count(document_.text.begin(), source->value.begin(), kPageBreak);
-    if (verdict == Verdict::kAccepted && value_source)
-      return BuildField("found", value, page, source->quote);
-    // A rejected "Yes" is mostly right, with a quote from beside the clause.
-    const bool is_absent =
-        verdict == Verdict::kRejected && is_optional && source->is_cited && value != true;
-    json field = is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
+    if (is_confirmed && value_source) return BuildField("found", value, page, source->quote);
+    // A model also rejects right values, so the value stays, with its mark.
+    json field = BuildField("unsupported", value);
     field["closest_passage"] = {{"page", page}, {"quote", source->quote}};
     return field;
   } catch (const json::exception&) {

@@ -5,6 +5,7 @@
 
 #include "citations/amounts.h"
 #include "citations/number_words.h"
+#include "extraction/value_conflicts.h"
 #include "selection/tracked_changes.h"
 
 namespace seqsplit {
@@ -29,6 +30,7 @@ void AppendScalars(const json& value, std::vector<json>& scalars) {
 // Returns a view of `passage`, which is empty unless the passage states `scalar`.
 std::string_view FindScalar(std::string_view passage, const json& scalar) {
   std::string text = scalar.is_string() ? scalar.get<std::string>() : scalar.dump();
+  if (HasDateOrSignConflict(passage, text)) return {};
   if (const auto matches = FindFragments(ListTextWords(passage), ListFragments(text));
       !matches.empty())
     return matches[0];

@@ -1,5 +1,6 @@
 #include "api/comparison/export_routes.h"
 
+#include "base/exact_json.h"
 #include "exports/docx_writer.h"
 #include "exports/table_export.h"
 
@@ -71,7 +72,8 @@ ApiResult<ExportBlock> ParseBlock(const json& value, const std::string& path) {
 }
 
 ApiResult<HttpResponse> BuildExport(const RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
+  SEQSPLIT_RETURN_IF_ERROR(context.ParseBody());
+  const json body = ParseJsonKeepingDigits(context.body);
   RequestFields fields(body);
   const std::string format = fields.GetString("format").value_or("");
   const json* rows = fields.GetJson("rows");

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,24 +40,25 @@ struct TermRows {
 class IndexShard {
  public:
   // `total_byte_count` includes the shard's memory while that exists, and must outlive it.
-  static Result<std::shared_ptr<IndexShard>> Create(std::atomic<int64_t>& total_byte_count);
-  IndexShard(Database database, std::atomic<int64_t>& total_byte_count)
-      : database_(std::move(database)), total_byte_count_(total_byte_count) {}
+  explicit IndexShard(std::atomic<int64_t>& total_byte_count)
+      : total_byte_count_(total_byte_count) {}
   ~IndexShard() { total_byte_count_ -= byte_count_; }
 
   // Returns the index of the first new row.
   Result<uint32_t> AddRows(std::span<const std::string> rows);
 
-  // `term` is a result of ListSearchTerms.
+  // `term` is a result of ListQueryTerms.
   Result<TermRows> FindRows(const std::string& term);
 
   uint32_t GetRowCount() const { return row_count_; }
 
  private:
-  Status InsertRows(std::span<const std::string> rows);
+  Status MoveRowsToDatabase();
 
   std::mutex mutex_;
-  Database database_;
+  // The rows stay strings while they take less memory than an empty database.
+  std::vector<std::string> plain_rows_;
+  std::optional<Database> database_;
   std::atomic<int64_t>& total_byte_count_;
   int64_t byte_count_ = 0;
   std::atomic<uint32_t> row_count_ = 0;
@@ -67,6 +69,7 @@ struct IndexedFile {
   std::shared_ptr<IndexShard> shard;
   uint32_t first_row = 0;
   std::vector<IndexedPassage> passages;
+  std::string name;  // Its terms are in the first row.
 };
 
 }  // namespace seqsplit

@@ -28,7 +28,8 @@ std::shared_ptr<const IndexedFile> LibraryIndex::FindFile(const FileInfo& file) 
   const auto matter = matters_.find(file.owner_id);
   if (matter == matters_.end()) return nullptr;
   const auto found = matter->second.files.find(file.id);
-  return found == matter->second.files.end() ? nullptr : found->second;
+  const bool is_current = found != matter->second.files.end() && found->second->name == file.name;
+  return is_current ? found->second : nullptr;
 }
 
 std::shared_ptr<void> LibraryIndex::PrioritizeMatters(const std::set<std::string>& matter_ids) {
@@ -93,7 +94,8 @@ void LibraryIndex::ApplyTable(const std::string& matter_id,
   MatterIndex& matter = matters_[matter_id];
   if (matter.table == table) return;
   std::erase_if(matter.files, [&](const auto& entry) {
-    if (table->files.contains(entry.first)) return false;
+    const auto found = table->files.find(entry.first);
+    if (found != table->files.end() && found->second->name == entry.second->name) return false;
     matter.retired_shards.insert(entry.second->shard);
     return true;
   });
@@ -158,13 +160,12 @@ bool LibraryIndex::IndexFiles(std::span<const SharedFile> files) {
 
 Status LibraryIndex::AddFile(const FileInfo& file, AnalyzedFile analyzed) {
   MatterIndex& matter = matters_.at(file.owner_id);
-  if (!matter.open_shard || matter.open_shard->GetRowCount() >= kShardRowCount) {
-    SEQSPLIT_ASSIGN_OR_RETURN(matter.open_shard, IndexShard::Create(byte_count_));
-  }
+  if (!matter.open_shard || matter.open_shard->GetRowCount() >= kShardRowCount)
+    matter.open_shard = std::make_shared<IndexShard>(byte_count_);
   SEQSPLIT_ASSIGN_OR_RETURN(const uint32_t first_row, matter.open_shard->AddRows(analyzed.rows));
   const std::scoped_lock lock(mutex_);
   matter.files[file.id] = std::make_shared<const IndexedFile>(
-      IndexedFile{matter.open_shard, first_row, std::move(analyzed.passages)});
+      IndexedFile{matter.open_shard, first_row, std::move(analyzed.passages), file.name});
   return {};
 }
 

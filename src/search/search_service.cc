@@ -20,22 +20,9 @@ constexpr size_t kMaxExhaustivePassageCount = 160;
 constexpr double kTermWeight = 11.5;
 constexpr double kCosineWeight = 54;
 constexpr double kScoreBias = -46.2;
-constexpr size_t kMaxTermCount = 64;
 constexpr std::chrono::milliseconds kIndexPollInterval(20);
 constexpr size_t kMaxReadThreadCount = 8;
 constexpr size_t kMaxConcurrentTextBytes = size_t{4} << 20;
-
-Result<std::vector<std::string>> ListDistinctTerms(std::span<const std::string> texts) {
-  std::vector<std::string> distinct_terms;
-  for (const std::string& text : texts) {
-    SEQSPLIT_ASSIGN_OR_RETURN(std::vector<std::string> terms, ListSearchTerms(text));
-    for (std::string& term : terms) {
-      if (distinct_terms.size() < kMaxTermCount && std::ranges::count(distinct_terms, term) == 0)
-        distinct_terms.push_back(std::move(term));
-    }
-  }
-  return distinct_terms;
-}
 
 void AddUnmatchedPassages(std::span<const std::shared_ptr<const IndexedFile>> files,
                           std::vector<TermMatch>& matches) {
@@ -51,7 +38,7 @@ void AddUnmatchedPassages(std::span<const std::shared_ptr<const IndexedFile>> fi
 Result<std::vector<TermMatch>> ListCandidates(
     std::span<const std::shared_ptr<const IndexedFile>> files, const SearchQuery& query,
     bool uses_encoder) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto terms, ListDistinctTerms(query.texts));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto terms, ListQueryTerms(query.texts));
   if (!uses_encoder) return RankByTerms(files, terms, query.max_hit_count);
   size_t passage_count = 0;
   for (const auto& file : files) passage_count += file->passages.size();
@@ -103,13 +90,15 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
                               library_->ListReachableFiles(matter_id));
     result.has_unreachable_files |= !reachable.is_complete;
     for (const auto& [id, file] : reachable.table->files) {
-      if (file->text_byte_count > 0 && (!query.includes_file || query.includes_file(*file)))
-        files.push_back(file);
+      if (!query.includes_file || query.includes_file(*file)) files.push_back(file);
     }
   }
   // A file of several matters counts for the first.
   std::ranges::stable_sort(files, {}, &FileInfo::id);
   files.erase(std::ranges::unique(files, {}, &FileInfo::id).begin(), files.end());
+  const auto lacks_text = [](const auto& file) { return file->text_byte_count == 0; };
+  std::ranges::copy_if(files, std::back_inserter(result.unsearched_files), lacks_text);
+  std::erase_if(files, lacks_text);
   SEQSPLIT_RETURN_IF_ERROR(WaitForIndex(files, query.index_timeout));
 
   search_slots_.acquire();
@@ -118,7 +107,10 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
   std::vector<std::shared_ptr<const IndexedFile>> indexed_files;
   for (auto& file : files) {
     std::shared_ptr<const IndexedFile> indexed = index_->FindFile(*file);
-    if (!indexed) continue;
+    if (!indexed) {
+      result.unsearched_files.push_back(file);
+      continue;
+    }
     indexed_files.push_back(std::move(indexed));
     searched_files.push_back(std::move(file));
   }
@@ -158,6 +150,11 @@ Status SearchService::WaitForIndex(FileList& files, std::chrono::milliseconds ti
         const auto current = reachable.table->files.find(file->id);
         return current == reachable.table->files.end() || current->second->text_byte_count == 0;
       });
+      for (auto& file : files) {  // It can have been renamed.
+        if (const auto found = reachable.table->files.find(file->id);
+            file->owner_id == matter_id && found != reachable.table->files.end())
+          file = found->second;
+      }
     }
   }
 }

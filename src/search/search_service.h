@@ -35,8 +35,10 @@ struct SearchHit {
 };
 
 struct SearchResult {
-  std::vector<SearchHit> hits;      // The best first.
-  size_t unindexed_file_count = 0;  // These files were not searched.
+  std::vector<SearchHit> hits;  // The best first.
+  // Those without text, and then the `unindexed_file_count` that are not indexed yet.
+  std::vector<std::shared_ptr<const FileInfo>> unsearched_files;
+  size_t unindexed_file_count = 0;
   bool has_unreachable_files = false;
 
   bool IsComplete() const { return unindexed_file_count == 0 && !has_unreachable_files; }

@@ -16,18 +16,19 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 
 TEST(SearchTermsTest, FoldsAndStemsWordsAndSplitsUnspacedScripts) {
-  EXPECT_THAT(ListSearchTerms("The \"Café's\" LEASES of $1,200: x租金y").value(),
+  EXPECT_THAT(ExtractTerms("The \"Café's\" LEASES of $1,200: x租金y").value().terms,
               ElementsAre("cafe", "s", "leas", "1", "200", "x", "租", "金", "y", "1200"));
 }
 
 TEST(SearchTermsTest, EquivalentSpellingsHaveEqualTerms) {
-  EXPECT_EQ(
-      ListSearchTerms("conﬁdential Kündi\u00adgung in\u200bdemnity ＡＣＭＥ１ Acme™ fee²").value(),
-      ListSearchTerms("confidential Kundigung indemnity acme1 acme tm fee 2").value());
-  EXPECT_EQ(ListSearchTerms("Straße Łódź Ørsted Œuvre ışık σύμβασης").value(),
-            ListSearchTerms("STRASSE Lodz Orsted oeuvre ISIK ΣΥΜΒΑΣΗΣ").value());
+  EXPECT_EQ(ExtractTerms("conﬁdential Kündi\u00adgung in\u200bdemnity ＡＣＭＥ１ Acme™ fee²")
+                .value()
+                .terms,
+            ExtractTerms("confidential Kundigung indemnity acme1 acme tm fee 2").value().terms);
+  EXPECT_EQ(ExtractTerms("Straße Łódź Ørsted Œuvre ışık σύμβασης").value().terms,
+            ExtractTerms("STRASSE Lodz Orsted oeuvre ISIK ΣΥΜΒΑΣΗΣ").value().terms);
   // macOS decomposes the characters of a file name.
-  EXPECT_THAT(ListSearchTerms("\u1100\u1168 \u30ab\u3099").value(), ElementsAre("계", "ガ"));
+  EXPECT_THAT(ExtractTerms("\u1100\u1168 \u30ab\u3099").value().terms, ElementsAre("계", "ガ"));
 }
 
 TEST(PassageSplitterTest, CoversEveryWordOnceWithinPages) {
@@ -86,10 +87,56 @@ TEST_F(SearchServiceTest, FindsNumbersThatAreAdjacentToOtherNumbers) {
     EXPECT_EQ(SearchMatter(number).hits.size(), 1) << number;
 }
 
-TEST_F(SearchServiceTest, DISABLED_FindsAKoreanNounWithAParticle) {
+TEST_F(SearchServiceTest, FindsAKoreanNounWithAParticle) {
   library_->AddFile("m", "lease", "보증금은 반환된다.");
   ASSERT_EQ(SearchMatter("보증금은").hits.size(), 1);
-  EXPECT_EQ(SearchMatter("보증금").hits.size(), 1) << "the noun has no hit";
+  EXPECT_EQ(SearchMatter("보증금").hits.size(), 1);
+  EXPECT_EQ(SearchMatter("보증금을").hits.size(), 1);
+}
+
+TEST_F(SearchServiceTest, FindsEveryWordOfAFileAndItsName) {
+  library_->AddFile("m", "other", "Nothing does happen, this has, was and are.");
+  library_->AddFile("m", "AcmeLease2024.txt",
+                    "Doe, Ares, Thi, Ha, WA, ore; IT; WHO; مُحَمَّد שָׁלוֹם ١٢٬٥٠٠ Zenith는");
+  for (const char* word : {"Doe", "Ares", "Thi", "Ha", "WA", "ore", "IT", "it", "who", "محمد",
+                           "שלום", "١٢٥٠٠", "12500", "zenith", "Acme", "2024", "acmelease2024"}) {
+    const SearchResult result = SearchMatter(word);
+    ASSERT_EQ(result.hits.size(), 1) << word;
+    EXPECT_EQ(result.hits[0].file->name, "AcmeLease2024.txt") << word;
+  }
+}
+
+TEST_F(SearchServiceTest, CountsAFunctionWordBesideOthersOnlyAsAnAcronym) {
+  library_->AddFile("m", "a", "It needs a budget.");
+  library_->AddFile("m", "b", "Our IT needs a budget.");
+  EXPECT_EQ(SearchMatter("IT budget").hits.at(0).file->name, "b");
+  EXPECT_EQ(ListScores("what is it a budget for"), ListScores("budget"));
+  EXPECT_EQ(ListScores("IS IT A BUDGET"), ListScores("budget"));
+}
+
+TEST_F(SearchServiceTest, NamesTheFilesWithoutText) {
+  library_->AddFile("m", "scan", "");
+  ASSERT_EQ(SearchMatter("rent").unsearched_files.size(), 1);
+}
+
+TEST_F(SearchServiceTest, IndexesManySmallMattersInLittleMemory) {
+  service_.emplace(library_, 1 << 20);
+  SearchQuery query{.texts = {"rent"}, .index_timeout = 60s};
+  for (int index = 0; index < 300; ++index) {
+    library_->AddFile(query.matter_ids.emplace_back(std::to_string(index)), std::to_string(index),
+                      "The rent is due.");
+  }
+  EXPECT_TRUE(service_->SearchMatters(query, nullptr).value().IsComplete());
+}
+
+TEST_F(SearchServiceTest, FindsEarlierFilesAfterItsShardHasGrown) {
+  library_->AddFile("m", "first", "A zeppelin.");
+  ASSERT_EQ(SearchMatter("zeppelin").hits.size(), 1);
+  std::string text;
+  for (int index = 0; index < 40'000; ++index) text += fmt::format("Clause {}. ", index);
+  library_->AddFile("m", "second", text);
+  EXPECT_EQ(SearchMatter("zeppelin").hits.at(0).file->name, "first");
+  EXPECT_EQ(SearchMatter("39999").hits.at(0).file->name, "second");
 }
 
 TEST_F(SearchServiceTest, ScoresDependNeitherOnOtherMattersNorOnErasedFiles) {

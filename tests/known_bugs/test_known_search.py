@@ -1,22 +1,11 @@
 """The README's known issues that concern search, passages and stored contexts."""
 
-from known_issues import check_known_issue, mark_known_issue, run_disabled_test
+from known_issues import check_known_issue, mark_known_issue
 
 from search import test_stored_contexts as stored_contexts
 
 cluster = stored_contexts.cluster
 ana = stored_contexts.ana
-
-
-def check_disabled_test(program_name, test_name, failure_message):
-    output = run_disabled_test(program_name, test_name)
-    check_known_issue(failure_message not in output, output)
-    assert "PASSED  ] 1 test" in output
-
-
-@mark_known_issue("a Korean particle is a part of its noun's term")
-def test_search_finds_a_korean_noun_with_a_particle():
-    check_disabled_test("search_test", "FindsAKoreanNounWithAParticle", "the noun has no hit")
 
 
 @mark_known_issue("the template prints the date before the document")

@@ -102,6 +102,12 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
             OpenMatter(context, library, hit.file->owner_id, MatterRole::kRead));
       context.access->AddFile(*hit.file);
     }
+    for (const auto& file : result.unsearched_files) {
+      if (checked_ids.insert(file->owner_id).second)
+        SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, file->owner_id, MatterRole::kRead));
+    }
+    if (const size_t count = result.unsearched_files.size() - result.unindexed_file_count)
+      context.AddWarning(fmt::format("The search did not cover {} files without text.", count));
     return result;
   };
   co_return co_await RunOnLibrary(context, search_matters);

@@ -1,5 +1,7 @@
 #include "api/search/search_routes.h"
 
+#include <ranges>
+
 #include "api/search/search_request.h"
 
 namespace seqsplit {
@@ -8,6 +10,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxQueryCount = 5;
+constexpr int kMaxUnsearchedFileCount = 100;
 
 ApiResult<SearchRequest> ParseSearchRequest(const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
@@ -39,7 +42,16 @@ RouteResult SearchMatters(RequestContext& context) {
                {"has_more", false},
                {"next_page", nullptr},
                {"is_complete", result.IsComplete()},
-               {"unindexed_file_count", result.unindexed_file_count}};
+               {"unindexed_file_count", result.unindexed_file_count},
+               {"unsearched_file_count", result.unsearched_files.size()},
+               {"unsearched_files", json::array()}};
+  for (const auto& file : result.unsearched_files | std::views::take(kMaxUnsearchedFileCount)) {
+    page["unsearched_files"].push_back(
+        {{"file_id", file->id},
+         {"filename", file->name},
+         {"vector_store_id", file->owner_id},
+         {"reason", file->text_byte_count == 0 ? "no_text" : "not_indexed"}});
+  }
   for (const SearchHit& hit : result.hits) {
     json& item = page["data"].emplace_back(FormatSearchHit(hit));
     item["content"].push_back({{"type", "text"}, {"text", hit.text}});

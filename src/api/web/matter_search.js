@@ -6,6 +6,7 @@ import { openFileViewer } from "./file_viewer.js";
 import { formatQuantity } from "./format.js";
 import { formatMatterHash, getFilePath, getMatterName } from "./matter_api.js";
 
+const MAX_NAME_COUNT = 5;
 const MAX_HIT_COUNT = 50;
 const MIN_MARKED_WORD_LENGTH = 3;
 const UNMARKED_WORDS = ["and", "are", "for", "the"];
@@ -49,6 +50,12 @@ function createResults(client, reply, query, matters) {
     const count = reply.unindexed_file_count;
     const cause = count > 0 ? `${formatQuantity(count, "file")} cannot be searched yet.` : "Some machines are off, so files may be missing.";
     elements.push(createNotice("warning", `${cause} Search again in a while.`));
+  }
+  const unreadCount = reply.unsearched_file_count - reply.unindexed_file_count;
+  if (unreadCount > 0) {
+    const names = reply.unsearched_files.slice(0, Math.min(unreadCount, MAX_NAME_COUNT)).map(({ filename }) => filename);
+    const list = names.join(", ") + (unreadCount > names.length ? ", …" : "");
+    elements.push(createNotice("warning", `The search does not cover ${formatQuantity(unreadCount, "file")} without text: ${list}`));
   }
   return [...elements, createElement("ul", { className: "hits" }, ...items)];
 }

@@ -1,5 +1,6 @@
 #include "cli/matter_client.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/bytes.h"
@@ -21,7 +22,22 @@ ErrorCode ConvertStatus(int status) {
   if (status == 401) return ErrorCode::kUnauthenticated;
   if (status == 403) return ErrorCode::kPermissionDenied;
   if (status == 404) return ErrorCode::kNotFound;
+  if (status == 409) return ErrorCode::kConflict;
   return status == 429 || status > 500 ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument;
+}
+
+// A node of release 0.3.0 neither lists nor accepts the sources of a file.
+bool IsFromOutdatedNode(const json& body) {
+  const auto has_value = [&](const char* pointer, const char* value) {
+    const json::json_pointer location(pointer);
+    return body.contains(location) && body[location] == value;
+  };
+  // This client sends no attributes, which such a node requires in an update.
+  return (has_value("/error/code", "unsupported_parameter") &&
+          has_value("/error/param", "sync_source")) ||
+         has_value("/error/param", "attributes") ||
+         (has_value("/data/0/object", "vector_store.file") &&
+          !body["data"][0].contains("sync_sources"));
 }
 
 template <typename Value>
@@ -70,6 +86,14 @@ Result<json> MatterClient::SendOnce(const std::string& path, HttpClientRequest& 
   if (!reply || reply->status > 500) retry_times_[node_index] = Clock::now() + kFailedNodeDelay;
   if (!reply) return std::unexpected(reply.error());
   json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
+  is_outdated_[node_index] = IsFromOutdatedNode(body);
+  if (is_outdated_[node_index]) {
+    retry_times_[node_index] = Clock::now() + kFailedNodeDelay;
+    const bool are_all_outdated = std::ranges::all_of(
+        is_outdated_, [](const std::atomic<bool>& flag) { return flag.load(); });
+    return MakeError(are_all_outdated ? ErrorCode::kUnsupported : ErrorCode::kUnavailable,
+                     "{} has an earlier release; upgrade it, or sync with that release", url);
+  }
   if (reply->status == 200 && body.is_object()) {
     if (body.value("is_complete", true)) return body;
     return MakeError(ErrorCode::kUnavailable, "files can be on unreachable storage nodes");
@@ -126,7 +150,7 @@ Result<bool> MatterClient::OpenMatter(const std::string& name) {
 Result<std::vector<json>> MatterClient::ListFiles() { return ListItems(files_path_); }
 
 Result<json> MatterClient::UploadFile(const std::string& name, const std::string& bytes,
-                                      const json& attributes, const std::string& text_encoding) {
+                                      const json& source, const std::string& text_encoding) {
   const std::string boundary = EncodeHex(GenerateRandomBytes(16));
   HttpClientRequest request{.method = "POST",
                             .content_type = "multipart/form-data; boundary=" + boundary};
@@ -136,17 +160,33 @@ Result<json> MatterClient::UploadFile(const std::string& name, const std::string
                    field_name, content);
   };
   add_field("filename", name);  // In a field of its own, it needs no escaping.
-  add_field("attributes", attributes.dump());
+  add_field("sync_source", source.dump());
   add_field("file", bytes);
   request.body += fmt::format("--{}--\r\n", boundary);
   return SendWithRetries(files_path_ + "?encoding=" + EscapePathSegment(text_encoding),
                          std::move(request));
 }
 
-Status MatterClient::DeleteFile(const std::string& file_id) {
-  const Result<json> reply = SendWithRetries(files_path_ + "/" + file_id, {.method = "DELETE"});
-  if (reply || reply.error().code == ErrorCode::kNotFound) return {};
-  return std::unexpected(reply.error());
+Result<json> MatterClient::SetSource(const std::string& file_id, const json& source) {
+  return SendWithRetries(files_path_ + "/" + file_id,
+                         {.method = "POST", .body = json{{"sync_source", source}}.dump()});
+}
+
+Result<bool> MatterClient::RemoveSource(const std::string& file_id, const std::string& source_id,
+                                        bool is_last, const std::string& replacement_id) {
+  constexpr int kMaxAttemptCount = 4;
+  const std::string deletion_path =
+      fmt::format("{}/{}?sync_source={}&replaced_by={}", files_path_, file_id,
+                  EscapePathSegment(source_id), replacement_id == file_id ? "" : replacement_id);
+  // Each of the two requests gets a conflict if the other one applies.
+  for (int attempt = 1;; ++attempt, is_last = !is_last) {
+    const Result<json> reply = is_last ? SendWithRetries(deletion_path, {.method = "DELETE"})
+                                       : SetSource(file_id, {{"id", source_id}});
+    if (reply) return is_last;
+    if (reply.error().code == ErrorCode::kNotFound) return true;
+    if (reply.error().code != ErrorCode::kConflict || attempt == kMaxAttemptCount)
+      return std::unexpected(reply.error());
+  }
 }
 
 }  // namespace seqsplit

@@ -12,7 +12,9 @@ namespace seqsplit {
 class MatterClient {
  public:
   explicit MatterClient(ClusterEndpoints endpoints)
-      : endpoints_(std::move(endpoints)), retry_times_(endpoints_.urls.size()) {}
+      : endpoints_(std::move(endpoints)),
+        retry_times_(endpoints_.urls.size()),
+        is_outdated_(endpoints_.urls.size()) {}
 
   // Selects the caller's matter with this name or ID, which they must edit. Returns true if there
   // was none, and it has created one. Not thread-safe.
@@ -21,13 +23,19 @@ class MatterClient {
   // Returns all documents, oldest first. Fails with kUnavailable if some can be missing.
   Result<std::vector<nlohmann::json>> ListFiles();
 
-  // `attributes` needs a "path", which makes a repetition harmless. `text_encoding` can be empty.
+  // `source` is a "sync_source" of the API, which makes a repetition harmless. `text_encoding` can
+  // be empty.
   Result<nlohmann::json> UploadFile(const std::string& name, const std::string& bytes,
-                                    const nlohmann::json& attributes,
-                                    const std::string& text_encoding);
+                                    const nlohmann::json& source, const std::string& text_encoding);
 
-  // Also succeeds if the file is already deleted.
-  Status DeleteFile(const std::string& file_id);
+  // Adds or replaces one of the caller's sources of a file, and moves the file to its path. Fails
+  // with kConflict if another source has another path.
+  Result<nlohmann::json> SetSource(const std::string& file_id, const nlohmann::json& source);
+
+  // Deletes the file if it has no other source, which `is_last` expects. Returns true if the file
+  // is gone. `replacement_id` can be empty.
+  Result<bool> RemoveSource(const std::string& file_id, const std::string& source_id, bool is_last,
+                            const std::string& replacement_id);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -41,6 +49,7 @@ class MatterClient {
   std::string files_path_;
   std::atomic<size_t> request_count_ = 0;
   std::vector<std::atomic<Clock::time_point>> retry_times_;  // By the index of a failed node.
+  std::vector<std::atomic<bool>> is_outdated_;               // By node index.
 };
 
 }  // namespace seqsplit

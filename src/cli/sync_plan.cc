@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "documents/document_files.h"
+
 namespace seqsplit {
 namespace {
 
@@ -18,63 +20,271 @@ std::vector<std::string> ListAncestors(std::string path) {
   return ancestors;
 }
 
+std::string GetFileName(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+bool HasText(const StoredFile& file) { return file.error_code.empty(); }
+
+// How the directory that is at a source's path now relates to the one from which it was synced.
+enum class Origin : uint8_t { kOtherVolume, kUnknownVolume, kOtherAnchor, kSame };
+
+class SyncPlanner {
+ public:
+  SyncPlanner(const LocalDirectory& local, const std::vector<StoredFile>& files, bool prunes)
+      : local_(local), files_(files), prunes_(prunes) {}
+
+  SyncPlan BuildPlan(const std::string& new_source_id) {
+    SelectCurrentFiles();
+    MatchMoves();
+    std::string source_id;
+    for (const StoredFile& file : files_) {
+      if (!IsStillInDirectory(file)) continue;
+      present_source_ids_.insert(file.source->source_id);
+      if (source_id.empty()) source_id = file.source->source_id;
+    }
+    for (const auto& [path, local_file] : local_.files) {
+      if (local_file.sha256.empty()) {
+        unread_byte_counts_.insert(local_file.byte_count);
+      } else {
+        PlanWrite(path, local_file, source_id.empty() ? new_source_id : source_id);
+      }
+    }
+    for (const auto& [path, current] : current_files_) {
+      for (const std::string& directory : ListAncestors(path))
+        occupied_directories_.emplace(directory, GetVolume(path).anchor_path);
+      if (!HasText(*current)) hashes_without_text_.insert(current->sha256);
+      if (current->source) successors_[{current->source->previous_path, current->sha256}] = current;
+    }
+    for (const StoredFile& file : files_) PlanRemoval(file);
+    return std::move(plan_);
+  }
+
+ private:
+  template <typename Map>
+  static const StoredFile* FindFile(const Map& files, const Map::key_type& key) {
+    const auto found = files.find(key);
+    return found == files.end() ? nullptr : found->second;
+  }
+
+  const Volume& GetVolume(const std::string& file_path) const {
+    const std::vector<std::string> ancestors = ListAncestors(file_path);
+    return local_.volumes.at(*std::ranges::find_if(
+        ancestors, [&](const std::string& path) { return local_.volumes.contains(path); }));
+  }
+
+  Origin GetOrigin(const StoredFile& file) const {
+    if (!file.source) return Origin::kOtherVolume;
+    const SyncSource& source = *file.source;
+    const Volume& volume = GetVolume(file.path);
+    if (source.mount_point.empty()) {
+      if (source.volume_id != volume.id) return Origin::kOtherVolume;
+      return source.anchor_id == volume.anchor_id ? Origin::kSame : Origin::kOtherAnchor;
+    }
+    const Volume& root = local_.volumes.at("");
+    if (source.volume_id != root.legacy_id || source.mount_point != volume.mount_point)
+      return Origin::kOtherVolume;
+    return volume.mount_point == root.mount_point && root.is_legacy_id_unique
+               ? Origin::kSame
+               : Origin::kUnknownVolume;
+  }
+
+  bool IsOwn(const StoredFile& file) const { return GetOrigin(file) != Origin::kOtherVolume; }
+
+  bool IsUnchanged(const StoredFile& file) const {
+    const auto found = local_.files.find(file.path);
+    return found != local_.files.end() && found->second.sha256 == file.sha256;
+  }
+
+  bool IsUnread(const std::string& path) const {
+    const auto found = local_.files.find(path);
+    return found != local_.files.end() && found->second.sha256.empty();
+  }
+
+  bool IsInUnlistedDirectory(const std::string& path) const {
+    return std::ranges::any_of(ListAncestors(path),
+                               [&](const std::string& directory) { return IsUnread(directory); });
+  }
+
+  bool IsStillInDirectory(const StoredFile& file) const {
+    return moved_files_.contains(&file) || (IsOwn(file) && IsUnchanged(file)) ||
+           (GetOrigin(file) == Origin::kSame && local_.files.contains(file.path));
+  }
+
+  void SelectCurrentFiles() {
+    const auto get_rank = [&](const StoredFile& file) {
+      return std::tuple(HasText(file), IsOwn(file), file.source_count > 0);
+    };
+    for (const StoredFile& file : files_) {
+      if (!IsUnchanged(file)) continue;
+      const StoredFile*& current = current_files_[file.path];
+      if (current == nullptr || get_rank(file) > get_rank(*current)) current = &file;
+    }
+  }
+
+  bool CanHaveMoved(const StoredFile& file, const std::string& path) const {
+    const Origin origin = GetOrigin(file);
+    const Volume& volume = GetVolume(path);
+    return origin == Origin::kSame || (origin == Origin::kOtherAnchor && prunes_) ||
+           (file.source->volume_id == volume.id && file.source->anchor_id == volume.anchor_id);
+  }
+
+  // Pairs each local file that is new to this directory with an equal one that has left its path.
+  void MatchMoves() {
+    std::multimap<std::string, const StoredFile*> candidates;  // By hash.
+    for (const StoredFile& file : files_) {
+      if (!file.source || IsUnchanged(file) || IsUnread(file.path) ||
+          IsInUnlistedDirectory(file.path))
+        continue;
+      candidates.emplace(file.sha256, &file);
+      if (HasText(file) && GetOrigin(file) == Origin::kSame) outdated_files_[file.path] = &file;
+    }
+    for (const bool requires_equal_name : {true, false}) {
+      for (const auto& [path, local_file] : local_.files) {
+        const StoredFile* current = FindFile(current_files_, path);
+        if (predecessors_.contains(path) ||
+            (current != nullptr && (IsOwn(*current) || current->source_count == 0)))
+          continue;
+        const auto [begin, end] = candidates.equal_range(local_file.sha256);
+        const auto match = std::find_if(begin, end, [&, &path = path](const auto& entry) {
+          const StoredFile& file = *entry.second;
+          return (!requires_equal_name || GetFileName(file.path) == GetFileName(path)) &&
+                 CanHaveMoved(file, path);
+        });
+        if (match == end) continue;
+        predecessors_[path] = match->second;
+        moved_files_.insert(match->second);
+        candidates.erase(match);
+      }
+    }
+  }
+
+  // Returns `source` with the location of the local file at `path`.
+  SyncSource LocateSource(SyncSource source, const std::string& path) const {
+    const Volume& volume = GetVolume(path);
+    source.directory = local_.path;
+    source.path = path;
+    source.volume_id = volume.id;
+    source.anchor_path = volume.anchor_path;
+    source.anchor_id = volume.anchor_id;
+    source.mount_point.clear();
+    return source;
+  }
+
+  void PlanWrite(const std::string& path, const LocalFile& local_file,
+                 const std::string& source_id) {
+    const StoredFile* current = FindFile(current_files_, path);
+    const StoredFile* predecessor = FindFile(predecessors_, path);
+    if (current == nullptr && predecessor != nullptr && predecessor->source_count == 1) {
+      PlanMove(*predecessor, path);
+      // An earlier version that stayed for its text follows the file.
+      const StoredFile* earlier = FindFile(outdated_files_, predecessor->path);
+      if (!HasText(*predecessor) && earlier != nullptr && earlier->source_count == 1 &&
+          moved_files_.insert(earlier).second)
+        PlanMove(*earlier, path);
+      return;
+    }
+    const bool is_own = current != nullptr && IsOwn(*current);
+    const SyncSource new_source{.id = source_id + GetVolume(path).id,
+                                .previous_path = predecessor != nullptr ? predecessor->path : "",
+                                .source_id = source_id};
+    PlannedWrite write{LocateSource(is_own ? *current->source : new_source, path)};
+    if (predecessor != nullptr) write.text_encoding = predecessor->text_encoding;
+    if (current != nullptr && !NeedsConversion(*current, local_file)) {
+      // A file that was not synced stays its uploader's, so it gets no source.
+      if (current->source_count == 0 || (is_own && write.source == *current->source)) return;
+      write.file_id = current->id;
+    }
+    plan_.writes.push_back(std::move(write));
+  }
+
+  void PlanMove(const StoredFile& file, const std::string& path) {
+    plan_.writes.push_back(
+        {.source = LocateSource(*file.source, path), .file_id = file.id, .is_move = true});
+  }
+
+  static bool NeedsConversion(const StoredFile& file, const LocalFile& local_file) {
+    if (file.error_code == "server_error") return true;  // The stored copy is damaged.
+    if (local_file.was_converted) return false;
+    // The cause of invalid_file can be a timeout or a text encoding.
+    return file.error_code == "invalid_file" ||
+           (!local_file.text_encoding.empty() && local_file.text_encoding != file.text_encoding);
+  }
+
+  void PlanRemoval(const StoredFile& file) {
+    const StoredFile* current = FindFile(current_files_, file.path);
+    if (&file == current || IsUnread(file.path)) return;
+    if (!file.source) {
+      if (file.source_count == 0 && local_.files.contains(file.path) && !IsUnchanged(file))
+        plan_.kept_files[KeepReason::kNotSynced].push_back(&file);
+      return;
+    }
+    if (IsUnchanged(file) && !IsOwn(file)) return;
+    const StoredFile* successor = FindFile(successors_, {file.path, file.sha256});
+    if (const std::optional<KeepReason> reason = FindKeepReason(file, current, successor)) {
+      plan_.kept_files[*reason].push_back(&file);
+      return;
+    }
+    const StoredFile* replacement = current != nullptr ? current : successor;
+    plan_.removals.push_back({&file, replacement != nullptr ? replacement->id : ""});
+  }
+
+  // `current` is the file at its path, and `successor` its copy at the path to which it has moved.
+  std::optional<KeepReason> FindKeepReason(const StoredFile& file, const StoredFile* current,
+                                           const StoredFile* successor) const {
+    if (IsUnchanged(file)) return std::nullopt;  // A duplicate of `current`.
+    if (IsInUnlistedDirectory(file.path)) return KeepReason::kEmptyDirectory;
+    if (moved_files_.contains(&file) ||
+        (HasText(file) && hashes_without_text_.contains(file.sha256)))
+      return KeepReason::kUnreadSuccessor;
+    const SyncSource& source = *file.source;
+    const Origin origin = GetOrigin(file);
+    if (successor != nullptr && CanHaveMoved(file, successor->path)) return std::nullopt;
+    const bool is_present = present_source_ids_.contains(source.source_id);
+    if (origin == Origin::kOtherVolume) {
+      if (!is_present || local_.volumes.contains(source.anchor_path))
+        return KeepReason::kOtherVolume;
+      // The link or mount point itself is gone.
+      return prunes_ ? std::nullopt : std::optional(KeepReason::kEmptyDirectory);
+    }
+    if (origin == Origin::kUnknownVolume) return KeepReason::kUnknownVolume;
+    if (!is_present) return KeepReason::kNoSyncedFile;
+    if (origin == Origin::kOtherAnchor && !prunes_) return KeepReason::kReplacedDirectory;
+    // A file that is being written, or cannot be read, can be this one under another name.
+    if (file.byte_count > 0 && unread_byte_counts_.contains(file.byte_count))
+      return KeepReason::kUnreadSuccessor;
+    if (local_.files.contains(file.path)) {
+      if (current != nullptr && (HasText(*current) || !HasText(file))) return std::nullopt;
+      return KeepReason::kUnreadSuccessor;
+    }
+    const std::filesystem::path path = file.path;
+    if (prunes_ || std::ranges::any_of(path, IsHiddenName) ||
+        occupied_directories_.contains({path.parent_path(), GetVolume(file.path).anchor_path}))
+      return std::nullopt;
+    return KeepReason::kEmptyDirectory;
+  }
+
+  const LocalDirectory& local_;
+  const std::vector<StoredFile>& files_;
+  const bool prunes_;
+  // The keys of these three are paths.
+  std::map<std::string, const StoredFile*> current_files_;
+  std::map<std::string, const StoredFile*> predecessors_;
+  std::map<std::string, const StoredFile*> outdated_files_;  // The latest with text.
+  // By previous path and hash.
+  std::map<std::pair<std::string, std::string>, const StoredFile*> successors_;
+  std::set<const StoredFile*> moved_files_;
+  std::set<std::string> present_source_ids_;
+  std::set<std::string> hashes_without_text_;
+  std::set<uintmax_t> unread_byte_counts_;
+  // Those with a current file at any depth, each with the path of that file's anchor.
+  std::set<std::pair<std::string, std::string>> occupied_directories_;
+  SyncPlan plan_;
+};
+
 }  // namespace
 
-std::optional<std::string> FindSourceId(const LocalHashes& local_hashes,
-                                        const std::vector<SyncedFile>& files) {
-  for (const SyncedFile& file : files) {
-    if (file.is_from_directory && local_hashes.contains(file.path)) return file.source_id;
-  }
-  return std::nullopt;
-}
-
-DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<SyncedFile>& files,
-                           bool prunes) {
-  std::map<std::string, const SyncedFile*> current_files;  // By path.
-  // With their mount points and source IDs.
-  std::set<std::tuple<std::string, std::string, std::string>> mounted_directories;
-  std::set<std::string> mounted_source_ids;
-  std::set<std::string> uploaded_hashes;
-  for (const SyncedFile& file : files) {
-    const auto local = local_hashes.find(file.path);
-    if (local == local_hashes.end() || local->second.empty()) continue;
-    if (file.is_new) {
-      uploaded_hashes.insert(file.sha256);
-    } else {
-      for (const std::string& directory : ListAncestors(file.path))
-        mounted_directories.emplace(directory, file.mount_point, file.source_id);
-      mounted_source_ids.insert(file.source_id);
-    }
-    if (local->second != file.sha256) continue;
-    const SyncedFile*& current = current_files[file.path];
-    if (current == nullptr || (!current->error_code.empty() && file.error_code.empty()))
-      current = &file;
-  }
-
-  DeletionPlan plan;
-  for (const SyncedFile& file : files) {
-    if (!file.is_from_directory) continue;
-    if (const auto found = current_files.find(file.path); found != current_files.end()) {
-      const SyncedFile& current = *found->second;
-      if (current.id != file.id && (current.error_code.empty() || !file.error_code.empty()))
-        plan.file_ids.push_back(file.id);
-    }
-    if (local_hashes.contains(file.path)) continue;
-    const std::vector<std::string> ancestors = ListAncestors(file.path);
-    const bool is_unlisted = std::ranges::any_of(ancestors, [&](const std::string& directory) {
-      const auto local = local_hashes.find(directory);
-      return local != local_hashes.end() && local->second.empty();
-    });
-    if (!is_unlisted &&
-        (mounted_directories.contains({ancestors.front(), file.mount_point, file.source_id}) ||
-         uploaded_hashes.contains(file.sha256) ||
-         (prunes && mounted_source_ids.contains(file.source_id)))) {
-      plan.file_ids.push_back(file.id);
-    } else {
-      ++plan.kept_count;
-    }
-  }
-  return plan;
+SyncPlan PlanSync(const LocalDirectory& local, const std::vector<StoredFile>& files,
+                  const std::string& new_source_id, bool prunes) {
+  return SyncPlanner(local, files, prunes).BuildPlan(new_source_id);
 }
 
 }  // namespace seqsplit

@@ -1,44 +1,93 @@
 #pragma once
 
-// Which files of a matter `seqsplit sync` deletes after its uploads.
+// What `seqsplit sync` uploads, moves, deletes and keeps. See journal/synced-file-identity.md.
 
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "cli/sync_volume.h"
+
 namespace seqsplit {
 
-struct SyncedFile {
+// The stored statement that a person's directory has a file. A file is deleted with its last one.
+struct SyncSource {
+  std::string id;  // Unique among the person's sources of one file.
+  std::string directory;
+  std::string path;           // Relative to `directory`.
+  std::string previous_path;  // From which the file has moved.
+  // Shared by a directory's files until none of them is left.
+  std::string source_id;
+  // As in Volume. A source from release 0.3.0 has only `mount_point`, and as its `volume_id` the
+  // `legacy_id` of `directory`.
+  std::string volume_id;
+  std::string anchor_path;
+  std::string anchor_id;
+  std::string mount_point;
+
+  bool operator==(const SyncSource&) const = default;
+};
+
+// A file of the matter, once for each of the caller's sources with the synced directory's path.
+struct StoredFile {
   std::string id;
-  std::string path;  // Relative to its directory.
+  std::string path;
   std::string sha256;
-  std::string mount_point;            // Of the file system that held it at its upload.
-  std::string source_id;              // See FindSourceId.
-  std::string error_code;             // Of its conversion, or empty.
-  bool is_from_directory = false;     // And from the caller. No other file is deleted.
-  bool is_from_other_volume = false;  // The caller synced it from the same path on another volume.
-  bool is_new = false;                // This pass uploaded it.
+  uintmax_t byte_count = 0;
+  std::string error_code;  // Of its conversion, or empty.
+  std::string text_encoding;
+  size_t source_count = 0;  // Of all people. 0 unless the file was synced.
+  std::optional<SyncSource> source;
 };
 
-// The SHA-256 of each local file by its relative path. It is empty for a file that was not read,
-// and for a directory that could not be listed.
-using LocalHashes = std::map<std::string, std::string>;
-
-struct DeletionPlan {
-  std::vector<std::string> file_ids;
-  size_t kept_count = 0;  // Absent files whose directory can be unmounted.
+struct LocalFile {
+  // Empty for a file that was not read, and for a directory that could not be listed.
+  std::string sha256;
+  uintmax_t byte_count = 0;
+  std::string text_encoding;   // The one that its conversion has to use, or empty for any.
+  bool was_converted = false;  // This process has uploaded this version.
 };
 
-// Returns the source_id for new uploads, which is that of the oldest synced file whose path still
-// exists. Without one, another directory can have the same path now, and needs a new ID.
-std::optional<std::string> FindSourceId(const LocalHashes& local_hashes,
-                                        const std::vector<SyncedFile>& files);
+struct LocalDirectory {
+  std::string path;
+  std::map<std::string, LocalFile> files;  // By relative path.
+  // Of the root, and of each existing directory above a local or stored file.
+  std::map<std::string, Volume> volumes;
+};
 
-// An absent file is deleted if it has moved, or if its directory still has a synced file with the
-// same source_id and mount point: a file that was saved into an unmounted directory has another.
-// With `prunes`, any file with that source_id suffices. `files` are oldest first.
-DeletionPlan PlanDeletions(const LocalHashes& local_hashes, const std::vector<SyncedFile>& files,
-                           bool prunes);
+struct PlannedWrite {
+  SyncSource source;
+  std::string file_id;        // The file that gets `source`. Empty for an upload.
+  std::string text_encoding;  // For an upload without the option --encoding.
+  bool is_move = false;
+};
+
+struct PlannedRemoval {
+  const StoredFile* file = nullptr;
+  std::string replacement_id;
+};
+
+enum class KeepReason : uint8_t {
+  kEmptyDirectory,
+  kReplacedDirectory,
+  kNoSyncedFile,
+  kOtherVolume,
+  kUnknownVolume,
+  kUnreadSuccessor,
+  kNotSynced,
+  kOtherSource,
+};
+
+struct SyncPlan {
+  std::vector<PlannedWrite> writes;      // At most one of them is for a path's current version.
+  std::vector<PlannedRemoval> removals;  // None depends on `writes`.
+  std::map<KeepReason, std::vector<const StoredFile*>> kept_files;
+};
+
+// `files` are oldest first, and the result points to them. `new_source_id` is for a directory that
+// has none of its synced files any more.
+SyncPlan PlanSync(const LocalDirectory& local, const std::vector<StoredFile>& files,
+                  const std::string& new_source_id, bool prunes);
 
 }  // namespace seqsplit

@@ -11,9 +11,13 @@
 
 namespace seqsplit {
 
+// True for a hidden file, and for the files and directories that Word, Windows or a NAS creates.
+bool IsHiddenName(const std::string& name);
+
 // Returns the relative path of each file under `directory`, and of each directory that cannot be
-// listed, which is empty for `directory` itself. It follows links, and leaves out hidden files,
-// those that Word and Windows create, and any full path for which `is_ignored` is true.
+// listed, which is empty for `directory` itself. It follows links, and reads each directory once,
+// under its path with the fewest links. It leaves out hidden names, and any full path for which
+// `is_ignored` is true.
 std::vector<std::filesystem::path> ListDocumentFiles(
     const std::filesystem::path& directory,
     const std::function<bool(const std::filesystem::path&)>& is_ignored = nullptr);

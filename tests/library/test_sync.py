@@ -5,37 +5,8 @@ import tempfile
 
 import pytest
 from library_support import LibraryUser
-from local_cluster import BINARY_PATH, wait_until
-
-
-class SyncedDirectory:
-    def __init__(self, cluster, path):
-        self.cluster, self.path, self.user = cluster, path, LibraryUser(cluster, "Ana")
-        self.arguments = ["sync", path, "--matter", "Acme", "--api-key", self.user.api_key]
-
-    def write_files(self, *names):
-        for name in names:
-            (self.path / name).parent.mkdir(parents=True, exist_ok=True)
-            (self.path / name).write_text(f"Contract {name!a}")
-
-    def run_sync(self, *flags, check=True):
-        return self.cluster.run_command(*self.arguments, *flags, check=check)
-
-    def start_sync(self, *flags):
-        flags += ("--cluster", self.cluster.cluster_file)
-        return self.cluster.start_process([BINARY_PATH, *self.arguments, *flags])
-
-    def list_files(self):
-        return [
-            file
-            for matter_id in self.user.list_matter_ids()
-            for file in self.user.request_json(
-                "GET", f"/v1/vector_stores/{matter_id}/files?limit=1000"
-            )["data"]
-        ]
-
-    def list_paths(self):
-        return sorted(file["attributes"].get("path", "") for file in self.list_files())
+from local_cluster import wait_until
+from sync_support import SyncedDirectory
 
 
 @pytest.fixture
@@ -58,7 +29,7 @@ def test_changes_moves_and_deletions_reach_the_matter(directory):
     (directory.path / "a.txt").write_text("Amended")
     (directory.path / "b.txt").unlink()
     (directory.path / "old").rename(directory.path / "new")
-    assert directory.run_sync().stdout == "4 files: 2 uploaded, 3 deleted, 0 failed\n"
+    assert directory.run_sync().stdout == "4 files: 1 uploaded, 1 moved, 2 deleted, 0 failed\n"
     assert directory.list_paths() == ["%E4.txt", "a.txt", "new/c.txt", "page.txt", odd_name]
     (amended,) = (file for file in directory.list_files() if file["attributes"]["path"] == "a.txt")
     assert directory.user.download_file(amended["id"]) == b"Amended"

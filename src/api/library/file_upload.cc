@@ -4,6 +4,7 @@
 
 #include "api/http/multipart_form.h"
 #include "api/library/library_format.h"
+#include "api/library/sync_sources.h"
 #include "api/requests/document_conversion.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
@@ -25,14 +26,27 @@ constexpr size_t kMaxAttributeValueBytes = 2048;
 constexpr size_t kMaxAttributesJsonBytes = 10'240;
 constexpr size_t kMaxAttachmentCount = 2000;
 constexpr size_t kMaxPurposeBytes = 64;
+constexpr size_t kMaxEncodingBytes = 64;
 // OpenAI's SDK sends five files at once, and repeats a refused one only twice.
 constexpr std::chrono::minutes kQueueTimeout(5);
 
 struct Upload {
   FileInfo file;
-  std::string_view bytes;      // A view of the request's body.
-  std::string failed_file_id;  // Of an equal file whose conversion failed.
+  std::string_view bytes;  // A view of the request's body.
+  json sync_source;
 };
+
+bool AreValidAttributes(const json& attributes) {
+  if (!attributes.is_object() || attributes.size() > kMaxAttributeCount) return false;
+  for (const auto& [key, value] : attributes.items()) {
+    const bool is_short_string =
+        value.is_string() && value.get_ref<const std::string&>().size() <= kMaxAttributeValueBytes;
+    if (key.size() > kMaxAttributeKeyBytes ||
+        !(value.is_number() || value.is_boolean() || is_short_string))
+      return false;
+  }
+  return attributes.dump().size() <= kMaxAttributesJsonBytes;
+}
 
 ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& owner_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(
@@ -50,7 +64,7 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
   for (const auto& [name, field] : form) {
     const std::string_view content = field.content.substr(0, 8 * kMaxAttributesJsonBytes);
     parameters[name] = ReplaceInvalidUtf8(content);
-    if (name != "attributes") continue;
+    if (name != "attributes" && name != "sync_source") continue;
     if (const ApiResult<json> object = ParseJsonBody(content, /*max_depth=*/2))
       parameters[name] = *object;
   }
@@ -63,45 +77,104 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
           std::string::npos) {
     fields.RejectValue("purpose", "a name such as 'assistants' or 'user_data'");
   }
-  if (IsMatterPrincipal(owner_id)) file.attributes_json = ParseAttributes(fields);
+  if (IsMatterPrincipal(owner_id)) {
+    file.attributes_json = ParseAttributes(fields).value_or("{}");
+    upload.sync_source = ParseSyncSource(fields, context.principal.id);
+  }
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  if (!upload.sync_source.is_null())
+    SEQSPLIT_RETURN_IF_ERROR(SetSyncSource(file, upload.sync_source));
+  file.sha256 = EncodeHex(ComputeSha256(upload.bytes));
+  file.text_encoding = ReplaceInvalidUtf8(
+      context.GetRequest().GetQueryValue("encoding").substr(0, kMaxEncodingBytes));
   return upload;
 }
 
-Result<FileInfo> UpdateAttributes(const LibraryUser& user, Library& library, const FileInfo& file) {
-  return library.UpdateFile(user, file.owner_id, file.id, [&](FileInfo& stored) {
-    stored.attributes_json = file.attributes_json;
-    if (!file.batch_id.empty()) stored.batch_id = file.batch_id;
-    return Status();
+json GetPath(const FileInfo& file) {
+  const json sources = ListSyncSources(file);
+  return (sources.empty() ? json::parse(file.attributes_json) : sources[0]).value("path", json());
+}
+
+// Adds the attributes and the sync source of `upload` to those of an equal file.
+Status MergeUpload(const Upload& upload, FileInfo& stored) {
+  // A sync must never delete a file that was uploaded in another way.
+  if (!upload.sync_source.is_null())
+    return ListSyncSources(stored).empty() ? Status() : SetSyncSource(stored, upload.sync_source);
+  json attributes = json::parse(stored.attributes_json);
+  attributes.update(json::parse(upload.file.attributes_json));
+  if (!AreValidAttributes(attributes)) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "With those of the equal stored file, 'attributes' would be too large.");
+  }
+  SetAttributes(stored, attributes.dump());
+  return {};
+}
+
+// Returns the file that an earlier upload of the same bytes to the same path stored, if any.
+Result<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload) {
+  const FileInfo& file = upload.file;
+  const json path = GetPath(file);
+  std::optional<FileInfo> equal_file;
+  if (path.is_null()) return equal_file;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(file.owner_id));
+  // As `seqsplit sync` selects among equal files.
+  const auto get_rank = [&](const FileInfo& stored) {
+    return std::tuple(stored.error_code.empty(), HasSyncSource(stored, upload.sync_source),
+                      !ListSyncSources(stored).empty());
+  };
+  for (const auto& [id, stored] : table->files) {
+    if (stored->sha256 != file.sha256 || stored->name != file.name ||
+        stored->purpose != file.purpose || GetPath(*stored) != path)
+      continue;
+    if (FileInfo merged = *stored; !upload.sync_source.is_null() && !MergeUpload(upload, merged))
+      continue;
+    if (!equal_file || get_rank(*stored) > get_rank(*equal_file)) equal_file = *stored;
+  }
+  return equal_file;
+}
+
+// The cause of an error can be a timeout, or a text encoding that the request now names.
+bool NeedsConversion(const FileInfo& stored, const Upload& upload) {
+  const std::string& encoding = upload.file.text_encoding;
+  return !stored.error_code.empty() || (!encoding.empty() && encoding != stored.text_encoding);
+}
+
+Result<FileInfo> UpdateEqualFile(const LibraryUser& user, Library& library, const Upload& upload,
+                                 const std::string& file_id) {
+  return library.UpdateFile(user, upload.file.owner_id, file_id, [&](FileInfo& stored) {
+    if (!upload.file.text_encoding.empty()) stored.text_encoding = upload.file.text_encoding;
+    return MergeUpload(upload, stored);
   });
 }
 
-// Returns the file that an earlier upload of the same bytes to the same `path` attribute stored.
-// If that upload has not ended, `upload` only gets its ID.
-ApiResult<std::optional<FileInfo>> UpdateEqualFile(const LibraryUser& user, Library& library,
-                                                   Upload& upload) {
-  FileInfo& file = upload.file;
-  const json path = json::parse(file.attributes_json).value("path", json());
-  if (path.is_null()) return std::nullopt;
-  const std::string sha256 = EncodeHex(ComputeSha256(upload.bytes));
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(file.owner_id));
-  for (const auto& [id, stored] : table->files) {
-    if (stored->sha256 != sha256 || stored->name != file.name || stored->purpose != file.purpose ||
-        json::parse(stored->attributes_json).value("path", json()) != path) {
-      continue;
-    }
-    // The cause can be a timeout, or a text encoding that the request now names.
-    if (!stored->error_code.empty()) {
-      upload.failed_file_id = id;
-      continue;
-    }
-    file.id = id;
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, library.IsBeingWritten(*stored));
-    if (is_unfinished) break;
-    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo updated, UpdateAttributes(user, library, file));
-    return updated;
+// Keeps an equal file if its conversion had the same result, and otherwise replaces it.
+ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& library,
+                                    const Upload& upload, const FileText& text) {
+  const LibraryUser user = GetLibraryUser(context);
+  FileInfo file = upload.file;
+  // The same upload can have ended on another node during the conversion.
+  SEQSPLIT_ASSIGN_OR_RETURN(std::optional<FileInfo> stored, FindEqualFile(library, upload));
+  if (!stored) return library.StoreFile(user, std::move(file), upload.bytes, text);
+  if (stored->error_code.empty() && !file.error_code.empty())
+    return MakeApiError(422, "file_without_text", file.error_message);
+  bool has_same_result = stored->error_code == file.error_code;
+  if (has_same_result && file.error_code.empty() && NeedsConversion(*stored, upload)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileText stored_text, ReadFileText(context, library, *stored));
+    has_same_result = stored_text.text == text.text;
   }
-  return std::nullopt;
+  if (has_same_result) {
+    file.id = stored->id;  // This completes a write of it that has not ended.
+    SEQSPLIT_RETURN_IF_ERROR(library.StoreFile(user, file, upload.bytes, text));
+    return UpdateEqualFile(user, library, upload, file.id);
+  }
+  SEQSPLIT_RETURN_IF_ERROR(MergeUpload(upload, *stored));
+  file.attributes_json = stored->attributes_json;
+  file.sync_sources_json = ListSyncSources(*stored).dump();
+  SEQSPLIT_ASSIGN_OR_RETURN(file, library.StoreFile(user, std::move(file), upload.bytes, text));
+  if (const Status status = library.ReplaceFile(user, file.owner_id, stored->id, file.id);
+      !status && status.error().code != ErrorCode::kNotFound)
+    return std::unexpected(status.error());
+  return file;
 }
 
 // Sets the error of `file` if its contents are the cause of a failure.
@@ -127,18 +200,25 @@ Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std:
   co_return Document();
 }
 
+// The attributes of `source` are empty if the request has none.
 Result<FileInfo> CopyFile(const RequestContext& context, Library& library, const FileInfo& source,
                           const std::string& matter_id) {
   const LibraryUser user = GetLibraryUser(context);
-  if (source.owner_id == matter_id) return UpdateAttributes(user, library, source);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFileBytes(context, library, source));
-  SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, source));
-  FileInfo copy = source;
-  copy.owner_id = matter_id;
-  SEQSPLIT_ASSIGN_OR_RETURN(FileInfo stored, library.StoreFile(user, copy, bytes, text));
-  if (stored.attributes_json == copy.attributes_json && stored.batch_id == copy.batch_id)
-    return stored;
-  return UpdateAttributes(user, library, copy);
+  const std::string& attributes_json = source.attributes_json;
+  if (source.owner_id != matter_id) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFileBytes(context, library, source));
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, source));
+    FileInfo copy = source;
+    copy.owner_id = matter_id;
+    copy.sync_sources_json = "[]";
+    if (attributes_json.empty()) copy.attributes_json = "{}";
+    SEQSPLIT_ASSIGN_OR_RETURN(copy, library.StoreFile(user, std::move(copy), bytes, text));
+    if (attributes_json.empty() || copy.attributes_json == attributes_json) return copy;
+  }
+  return library.UpdateFile(user, matter_id, source.id, [&](FileInfo& stored) {
+    if (!attributes_json.empty()) SetAttributes(stored, attributes_json);
+    return Status();
+  });
 }
 
 }  // namespace
@@ -150,7 +230,11 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     if (owner_id != user.person_id)
       SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, owner_id, MatterRole::kEdit));
     SEQSPLIT_ASSIGN_OR_RETURN(upload, ParseUpload(context, owner_id));
-    return UpdateEqualFile(user, library, upload);
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<FileInfo> stored, FindEqualFile(library, upload));
+    if (!stored || NeedsConversion(*stored, upload)) return std::nullopt;
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, library.IsBeingWritten(*stored));
+    if (is_unfinished) return std::nullopt;
+    return UpdateEqualFile(user, library, upload, stored->id);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::optional<FileInfo> equal_file,
                                co_await RunOnLibrary(context, parse_upload));
@@ -164,39 +248,25 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     FileText text;
     if (!document.text.empty())
       text = BuildFileText(std::move(document.text), std::move(document.warnings));
-    if (!upload.file.error_code.empty()) upload.file.id = std::exchange(upload.failed_file_id, "");
-    SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file,
-                              library.StoreFile(user, upload.file, upload.bytes, text));
-    if (!upload.failed_file_id.empty())
-      std::ignore = library.DeleteFile(user, owner_id, upload.failed_file_id);
-    return file;
+    return StoreConversion(context, library, upload, text);
   });
 }
 
-std::string ParseAttributes(RequestFields& fields) {
+std::optional<std::string> ParseAttributes(RequestFields& fields) {
   const json* attributes = fields.GetJson("attributes");
-  if (attributes == nullptr) return "{}";
-  std::string text = attributes->dump();
-  bool is_valid = attributes->is_object() && attributes->size() <= kMaxAttributeCount &&
-                  text.size() <= kMaxAttributesJsonBytes;
-  for (const auto& [key, value] : attributes->items()) {
-    const bool is_short_string =
-        value.is_string() && value.get_ref<const std::string&>().size() <= kMaxAttributeValueBytes;
-    is_valid &= key.size() <= kMaxAttributeKeyBytes &&
-                (value.is_number() || value.is_boolean() || is_short_string);
-  }
-  if (is_valid) return text;
+  if (attributes == nullptr) return std::nullopt;
+  if (AreValidAttributes(*attributes)) return attributes->dump();
   fields.RejectValue(
       "attributes",
       fmt::format("an object of at most {} bytes with at most {} numbers, booleans "
                   "and strings of at most {} bytes",
                   kMaxAttributesJsonBytes, kMaxAttributeCount, kMaxAttributeValueBytes));
-  return "{}";
+  return std::nullopt;
 }
 
 ApiResult<std::vector<FileAttachment>> ParseAttachments(RequestFields& fields) {
   fields.IgnoreFields({"chunking_strategy"});
-  const std::string common_attributes = ParseAttributes(fields);
+  const std::optional<std::string> common_attributes = ParseAttributes(fields);
   const auto get_array = [&](const char* name, json::value_t item_type, const char* item_name) {
     const json* value = fields.GetJson(name);
     if (value == nullptr) return json::array();
@@ -231,7 +301,7 @@ ApiResult<std::vector<FileInfo>> FindAttachedFiles(const RequestContext& context
   for (const FileAttachment& attachment : attachments) {
     SEQSPLIT_ASSIGN_OR_RETURN(FileInfo file,
                               library.FindFile(GetLibraryUser(context), attachment.file_id));
-    file.attributes_json = attachment.attributes_json;
+    file.attributes_json = attachment.attributes_json.value_or("");
     files.push_back(std::move(file));
   }
   return files;

@@ -12,12 +12,12 @@ extern const size_t kMaxUploadBodyBytes;
 // stored with its error and without text.
 Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string owner_id);
 
-// Returns the parameter "attributes" as JSON text, or "{}".
-std::string ParseAttributes(RequestFields& fields);
+// Returns the parameter "attributes" as JSON text.
+std::optional<std::string> ParseAttributes(RequestFields& fields);
 
 struct FileAttachment {
   std::string file_id;
-  std::string attributes_json;
+  std::optional<std::string> attributes_json;  // Without them, a stored copy keeps its own.
 };
 
 // Reads the parameters "file_id", "attributes" and "chunking_strategy".
@@ -25,7 +25,8 @@ FileAttachment ParseAttachment(RequestFields& fields);
 // Reads the parameters "file_ids", "files", "attributes" and "chunking_strategy".
 ApiResult<std::vector<FileAttachment>> ParseAttachments(RequestFields& fields);
 
-// Returns the stored files with the attributes of `attachments`. Fails if the caller lacks one.
+// Returns the stored files with the attributes of `attachments`, or an empty string. Fails if the
+// caller lacks one.
 ApiResult<std::vector<FileInfo>> FindAttachedFiles(const RequestContext& context, Library& library,
                                                    const std::vector<FileAttachment>& attachments);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/library/sync_sources.h"
 #include "api/requests/request_fields.h"
 
 namespace seqsplit {
@@ -66,6 +67,8 @@ json FormatMatterFile(const FileInfo& file) {
   object["status"] = GetFileStatus(file);
   object["usage_bytes"] = file.byte_count + file.text_byte_count;
   object["attributes"] = json::parse(file.attributes_json);
+  object["sync_sources"] = ListSyncSources(file);
+  object["text_encoding"] = file.text_encoding.empty() ? json() : json(file.text_encoding);
   object["last_error"] = nullptr;
   if (!file.error_code.empty())
     object["last_error"] = {{"code", file.error_code}, {"message", file.error_message}};

@@ -3,6 +3,7 @@
 #include "api/http/multipart_form.h"
 #include "api/library/file_upload.h"
 #include "api/library/library_format.h"
+#include "api/library/sync_sources.h"
 
 namespace seqsplit {
 namespace {
@@ -88,16 +89,18 @@ ApiResult<HttpResponse> UpdateMatterFile(RequestContext& context, Library& libra
   SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
-  const std::string attributes_json = ParseAttributes(fields);
-  if (!body.contains("attributes")) fields.RejectValue("attributes", "an object or null");
+  const std::string attributes_json = ParseAttributes(fields).value_or("{}");
+  const json source = ParseSyncSource(fields, context.principal.id);
+  const bool has_attributes = body.contains("attributes");
+  if (!has_attributes && source.is_null()) fields.RejectValue("attributes", "an object or null");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
-  const auto set_attributes = [&](FileInfo& file) {
-    file.attributes_json = attributes_json;
-    return Status();
+  const auto change_file = [&](FileInfo& file) {
+    if (has_attributes) SetAttributes(file, attributes_json);
+    return source.is_null() ? Status() : SetSyncSource(file, source);
   };
   SEQSPLIT_ASSIGN_OR_RETURN(
       const FileInfo file,
-      library.UpdateFile(GetLibraryUser(context), context.id, context.child_id, set_attributes));
+      library.UpdateFile(GetLibraryUser(context), context.id, context.child_id, change_file));
   return BuildJsonResponse(FormatMatterFile(file));
 }
 
@@ -105,6 +108,11 @@ ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& libra
   SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
   const LibraryUser user = GetLibraryUser(context);
   const std::string successor_id = context.GetRequest().GetQueryValue("replaced_by");
+  if (const std::string id = context.GetRequest().GetQueryValue("sync_source"); !id.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(context.id));
+    if (const auto found = table->files.find(context.child_id); found != table->files.end())
+      SEQSPLIT_RETURN_IF_ERROR(CheckIsOnlySyncSource(*found->second, context.principal.id, id));
+  }
   SEQSPLIT_RETURN_IF_ERROR(
       successor_id.empty() ? library.DeleteFile(user, context.id, context.child_id)
                            : library.ReplaceFile(user, context.id, context.child_id, successor_id));

@@ -64,7 +64,7 @@ class MockHandler(BaseHTTPRequestHandler):
             else:
                 self.wfile.write(step)
 
-    do_POST = do_OPTIONS = do_GET
+    do_POST = do_DELETE = do_OPTIONS = do_GET
 
     def log_message(self, *arguments):
         pass

@@ -2,6 +2,9 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [Clients lost a notice, a deletion's reply and a conversation, and a resume repeated events](clients-lost-notices-and-replies.md)
+- [A private comment became contract text](comment-became-contract-text.md)
+- [The grammar turned a right 4.125 into 4125.36](grammar-replaced-right-numbers.md)
 - [`extract` cleared right values, confirmed other dates, and rounded long integers](extract-cleared-and-confirmed-wrongly.md)
 - [A right value read "Not found"](rejected-value-read-not-found.md)
 - [A restricted person's contexts reached workers after they left a matter](former-restricted-members-contexts.md)

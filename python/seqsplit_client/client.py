@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 from urllib.parse import quote
 
-from seqsplit_client.errors import ProtocolError
+from seqsplit_client.errors import ApiError, ProtocolError
 from seqsplit_client.failover import DEFAULT_FAILOVER_TIMEOUT_S, NODE_FAILURES, NodePool, RetryState
 from seqsplit_client.stream import Stream, build_resume_request
 from seqsplit_client.transport import Request, Transport
@@ -88,7 +88,11 @@ class Client:
     ) -> dict[str, Any]:
         """Deletes a record. The reply's `later_turns` names the records that contain its text."""
         query = "?later_turns=delete" if delete_later_turns else ""
-        return self.request_json("DELETE", _get_record_path(response_id) + query)
+        request = Request("DELETE", _get_record_path(response_id) + query, None)
+        # The first attempt deletes the record last, so it has deleted any later turns.
+        later_turns = {"ids": [], "deleted": delete_later_turns, "is_complete": False}
+        reply = {"id": response_id, "deleted": True, "later_turns": later_turns}
+        return self._request_json(request, reply_of_missing_repeat=reply)
 
     def get_account(self) -> dict[str, Any]:
         """Returns the key's holder. `handover_count` counts the keys to their earlier records."""
@@ -98,14 +102,24 @@ class Client:
         self, method: str, path: str, body: Mapping[str, Any] | None = None
     ) -> dict[str, Any]:
         """Returns the JSON reply. After a failure, the request is repeated on another node."""
+        return self._request_json(Request(method, path, body))
+
+    def _request_json(
+        self, request: Request, reply_of_missing_repeat: dict[str, Any] | None = None
+    ) -> dict[str, Any]:
         retry_state = self._create_retry_state()
+        is_repeat = False
         while True:
             url = retry_state.get_url()
             try:
-                with self._transport.open_response(url, Request(method, path, body)) as response:
+                with self._transport.open_response(url, request) as response:
                     reply = response.read()
             except NODE_FAILURES as error:
+                is_missing = isinstance(error, ApiError) and error.code == "not_found"
+                if is_repeat and is_missing and reply_of_missing_repeat:
+                    return reply_of_missing_repeat
                 retry_state.prepare_retry(error)
+                is_repeat |= not isinstance(error, ConnectionRefusedError)
                 continue
             try:
                 return dict(json.loads(reply))

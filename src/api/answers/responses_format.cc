@@ -10,8 +10,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kMinTokenSequenceNumber = 3;
-
 json FormatOptional(const std::optional<std::string>& value) {
   return value ? json(*value) : json();
 }
@@ -178,7 +176,7 @@ json FormatResponse(const Answer& answer) {
 }  // namespace
 
 ResponsesFormat::ResponsesFormat(ResumePosition position)
-    : starting_after_(position.number + (position.is_token_index ? kMinTokenSequenceNumber : 0)),
+    : starting_after_(position.is_token_index ? -1 : position.number),
       last_received_token_index_(position.is_token_index ? position.number : -1) {}
 
 std::string ResponsesFormat::FormatStartEvents(const Answer& answer) {
@@ -194,7 +192,7 @@ std::string ResponsesFormat::FormatStartEvents(const Answer& answer) {
   if (!answer.GetMetadata().thinking_markers && !answer.GetMetadata().call_syntax) {
     events += SwitchItem(answer, {ItemKind::kMessage});
   }
-  return events;
+  return last_received_token_index_ < 0 ? events : "";
 }
 
 std::string ResponsesFormat::FormatFileSearchEvents(const Answer& answer) {

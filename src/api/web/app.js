@@ -86,6 +86,10 @@ async function signIn(apiKey, storage) {
   });
   getElement("new-conversation").onclick = showNewConversation;
   window.onhashchange = showView;
+  // A link to the current fragment fires no event, but its conversation can have failed to open.
+  document.onclick = ({ target }) => {
+    if (target.closest("#conversations a")?.hash === location.hash && !conversation?.lastRecordId) showView();
+  };
   window.onbeforeunload = (event) => {
     if (conversation?.hasUnstoredInput() || hasUnfinishedUploads()) event.preventDefault();
   };

@@ -13,7 +13,7 @@ import { openFileViewer } from "./file_viewer.js";
 import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
 import { RecordClient } from "./matter_api.js";
-import { createHitElements, createSearchEvidence, findSearchHits } from "./search_evidence.js";
+import { createHitElements, createSearchEvidence, createSearchNotice, findSearchHits } from "./search_evidence.js";
 import { createSectionOffer, createTableOffers, storeQuestionReview } from "./review_offers.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
@@ -110,8 +110,12 @@ export class Conversation {
     this.showRecordDetails(lastRecord);
     return this.#runExclusively(async (signal) => {
       this.showNotices(...notices);
-      await this.#restoreMatter(lastRecord, signal);
-      const storedTurns = await readTurns(this.client, lastRecord, signal);
+      const storedTurns = await this.#restoreMatter(lastRecord, signal)
+        .then(() => readTurns(this.client, lastRecord, signal))
+        .catch((error) => {
+          this.lastRecordId = undefined;
+          throw error;
+        });
       for (const { documents, question, answer, outcome } of storedTurns) {
         const turn = this.#createTurn(question);
         turn.setDocuments(documents);
@@ -356,7 +360,9 @@ export class Conversation {
     } catch (error) {
       for (const turn of turns) {
         turn.showOutcome(turn.outcome);
-        if (this.#hasDocuments(turn)) turn.showEvidenceFailure(error);
+        const { hitCount } = turn.outcome;
+        if (hitCount !== undefined) turn.showSearchHits([createSearchNotice(hitCount)]);
+        if (this.#hasDocuments(turn) || hitCount) turn.showEvidenceFailure(error);
       }
     }
   }

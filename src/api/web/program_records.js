@@ -49,8 +49,11 @@ async function createDetailsRow(client, { id }) {
 
 /** Deletes a record, and offers to delete its later turns. Returns the unreached nodes' IDs. */
 async function deleteTurn(client, record) {
-  let laterIds = [];
-  const unreachedNodes = await deleteRecords(client, [record], (reply) => (laterIds = reply.later_turns.ids));
+  // A repeat after a failover gets no reply, because the record is gone.
+  let laterTurns = { ids: [], is_complete: false };
+  const unreachedNodes = await deleteRecords(client, [record], (reply) => (laterTurns = reply.later_turns));
+  if (!laterTurns.is_complete) alert("The answer is deleted. Its text can stay in later answers of its conversation, which could not be listed.");
+  const laterIds = laterTurns.ids;
   const question = `Its text stays in the later answers of its conversation (${laterIds.length}). Delete those too?`;
   if (laterIds.length === 0 || !confirm(question)) return unreachedNodes;
   const laterRecords = laterIds.map((id) => ({ id }));

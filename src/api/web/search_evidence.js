@@ -9,9 +9,15 @@ const collapseSpaces = (text) => text.replace(/\s+/g, " ").normalize();
 /** Returns the results of the file_search call of `response`, or undefined if it has none. */
 export const findSearchHits = (response) => response.output?.find(({ type }) => type === "file_search_call")?.results;
 
+/** Returns what can be said of an answer whose search results are gone, or were none. */
+export function createSearchNotice(hitCount) {
+  if (hitCount > 0) return createNotice("info", "The model read only the passages that a search found.");
+  return createNotice("warning", "The search found no passage, so this answer is not from the matter's files.");
+}
+
 /** Returns the notice and the sources of an answer from the search results `hits`. */
 export function createHitElements(client, hits) {
-  if (hits.length === 0) return [createNotice("warning", "The search found no passage, so this answer is not from the matter's files.")];
+  if (hits.length === 0) return [createSearchNotice(0)];
   const items = hits.map((hit) => {
     const button = createButton("", () => openHit(client, hit), "source-link");
     button.append(createElement("strong", {}, describeHit(hit)), " ", collapseSpaces(hit.text));

@@ -16,7 +16,7 @@ resets the count, and syncs that, before the log is reused. A store with fewer v
 
 **Cost.** One write of 4 bytes for each commit, and one sync for each checkpoint.
 
-**Limits.** Only the first count after a checkpoint is synced. After a power loss, damage only to the commits since the kernel's last writeback is not detected; that would take a second sync in each commit.
+**Limits.** Release 0.3.0 synced only the first count after a checkpoint; see [the later fix](damaged-end-of-the-log.md).
 Releases up to 0.2.4 wrote no count.
 
 **Tests.** `LogOwnershipTest` and `test_missing_write_ahead_log_is_refused_and_set_aside`.

@@ -147,14 +147,13 @@ Result<uint32_t> Database::ReadHeaderField(int64_t offset) const {
   return be32toh(field);
 }
 
-// The transaction is already durable, so a failure is ignored: it leaves a lower count. Only the
-// first count after a checkpoint is synced, which detects a missing log also after a power loss.
+// The transaction is already durable, so a failure is ignored: it leaves a lower count. The count
+// is synced after the log, because a power loss must never leave a greater one.
 void Database::WriteLogFrameCount(uint32_t frame_count) {
   sqlite3_file* file = FindOpenFile(connection_.get(), SQLITE_FCNTL_FILE_POINTER);
-  const bool is_first_count = ReadHeaderField(kLogFrameCountOffset).value_or(0) == 0;
   const uint32_t field = htobe32(frame_count);
   file->pMethods->xWrite(file, &field, sizeof(field), kLogFrameCountOffset);
-  if (is_first_count) file->pMethods->xSync(file, SQLITE_SYNC_NORMAL);
+  file->pMethods->xSync(file, SQLITE_SYNC_NORMAL | SQLITE_SYNC_DATAONLY);
 }
 
 Status Database::CheckLogIsComplete() {

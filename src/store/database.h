@@ -60,7 +60,7 @@ class Database {
   Status CommitWithLogId();
 
   // SQLite ignores a missing log, and all frames from the first damaged one. So CommitWithLogId
-  // writes the log's frame count directly into the file's header. Each such transaction has that
+  // syncs the log's frame count directly into the file's header. Each such transaction has that
   // page in the log, so a checkpoint resets the count before the log is reused.
   //
   // Fails with kDataCorrupt if the log has fewer valid frames. The connection must then be closed,

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sqlite3.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -11,6 +12,46 @@ namespace seqsplit {
 namespace {
 
 namespace fs = std::filesystem;
+
+// While it exists, SQLite saves each database file's contents at its latest sync in `synced_bytes`.
+class SyncRecorder {
+ public:
+  SyncRecorder() {
+    vfs_.zName = "sync_recorder";
+    vfs_.xOpen = OpenFile;
+    sqlite3_vfs_register(&vfs_, /*makeDflt=*/1);
+  }
+  SyncRecorder(const SyncRecorder&) = delete;
+  SyncRecorder& operator=(const SyncRecorder&) = delete;
+  ~SyncRecorder() {
+    sqlite3_vfs_unregister(&vfs_);
+    sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
+  }
+
+  static inline std::string synced_bytes;
+
+ private:
+  static int OpenFile(sqlite3_vfs*, const char* name, sqlite3_file* file, int flags,
+                      int* output_flags) {
+    static sqlite3_io_methods methods;
+    static decltype(methods.xSync) sync_file;
+    sqlite3_vfs* original_vfs = sqlite3_vfs_find("unix");
+    const int code = original_vfs->xOpen(original_vfs, name, file, flags, output_flags);
+    if (code != SQLITE_OK || (flags & SQLITE_OPEN_MAIN_DB) == 0) return code;
+    methods = *file->pMethods;
+    sync_file = std::exchange(methods.xSync, [](sqlite3_file* synced_file, int sync_flags) {
+      sqlite3_int64 byte_count = 0;
+      methods.xFileSize(synced_file, &byte_count);
+      synced_bytes.resize(byte_count);
+      methods.xRead(synced_file, synced_bytes.data(), static_cast<int>(byte_count), 0);
+      return sync_file(synced_file, sync_flags);
+    });
+    file->pMethods = &methods;
+    return code;
+  }
+
+  sqlite3_vfs vfs_ = *sqlite3_vfs_find("unix");
+};
 
 class LogOwnershipTest : public testing::Test {
  protected:
@@ -123,6 +164,21 @@ TEST_F(LogOwnershipTest, TruncatedOrDamagedLogIsCorruption) {
   // A crash during a commit leaves a partial frame.
   ASSERT_TRUE(WriteFileAtomically(path, log + std::string(5000, 'x')));
   EXPECT_EQ(CountRecords("crashed"), 40);
+}
+
+TEST_F(LogOwnershipTest, DamagedLastCommitAfterAPowerLossIsCorruption) {
+  {
+    const SyncRecorder recorder;
+    const std::unique_ptr<RecordStore> store = RecordStore::Open(root_ / "node").value();
+    WriteRecords(*store, 0, 20);
+    CopyDirectory("node", "crashed");
+    ASSERT_TRUE(WriteFileAtomically(root_ / "crashed/records.db", SyncRecorder::synced_bytes));
+  }
+  CopyDirectory("crashed", "intact");
+  EXPECT_EQ(CountRecords("intact"), 20);
+  const fs::path path = root_ / "crashed/records.db-wal";
+  fs::resize_file(path, fs::file_size(path) - 1);
+  ExpectLogFailure("crashed");
 }
 
 TEST_F(LogOwnershipTest, CrashAfterAnyCommitAroundACheckpointLeavesAnIntactStore) {

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "cli/backup_files.h"
+#include "cli/backup_location.h"
 #include "http_client/http_client.h"
 
 namespace seqsplit {
@@ -19,6 +20,7 @@ struct BackupOptions {
   fs::path verified_path;
   fs::path passphrase_file;
   int retry_timeout_s = 60;
+  bool allows_unmounted = false;
 };
 
 // Prints a line to standard error each second on a terminal, and else every 10 s.
@@ -82,14 +84,13 @@ Result<int64_t> CopyPages(BackupClient& client, ArchiveWriter& writer,
 }
 
 // Returns the number of records.
-Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer,
+Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer, BackupFileCollector& files,
                             const fs::path& previous_path, const Passphrase& passphrase) {
   wire::ArchiveEntry cluster_entry;
   wire::ArchivedCluster& cluster = *cluster_entry.mutable_cluster();
   cluster.set_release(SEQSPLIT_VERSION);
   cluster.set_started_unix_ms(std::chrono::system_clock::now().time_since_epoch() /
                               std::chrono::milliseconds(1));
-  BackupFileCollector files(client, writer);
   SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
   SEQSPLIT_ASSIGN_OR_RETURN(const int64_t record_count, CopyPages(client, writer, cluster));
   SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
@@ -98,19 +99,51 @@ Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer,
   return record_count;
 }
 
+Result<BackupMountPoints> ReadMountPoints(BackupClient& client) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string body, client.RequestFromCluster(""));
+  try {
+    const nlohmann::json backup = nlohmann::json::parse(body).at("last_backup");
+    return backup.is_null() ? BackupMountPoints()
+                            : backup.value("mount_points", BackupMountPoints());
+  } catch (const nlohmann::json::exception&) {
+    return BackupMountPoints();  // Any admin's program can have written the report.
+  }
+}
+
+void ReportBackup(BackupClient& client, int64_t record_count, const BackupLocation& location,
+                  const std::set<std::string>& node_file_system_ids) {
+  nlohmann::json report = {{"record_count", record_count}};
+  const std::string basic_report = report.dump();
+  report["is_on_node_disk"] = location.IsOnAnyFileSystem(node_file_system_ids);
+  report["mount_points"] = location.GetMountPoints();
+  Result<std::string> reply = client.RequestFromCluster(
+      "", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  // Nodes of release 0.3.0 reject those two fields, and name no file system.
+  if (!reply && node_file_system_ids.empty()) reply = client.RequestFromCluster("", basic_report);
+  if (reply) return;
+  fmt::print(stderr, "seqsplit: warning: `seqsplit doctor` will not know of this backup: {}\n",
+             reply.error().message);
+}
+
 Status WriteBackup(const BackupOptions& options, const Passphrase& passphrase) {
   const auto start_time = steady_clock::now();
   const fs::path& path = options.output_path;
   const std::chrono::seconds retry_timeout(options.retry_timeout_s);
   SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
-  SEQSPLIT_ASSIGN_OR_RETURN(ArchiveWriter writer, ArchiveWriter::Create(path, passphrase));
   SEQSPLIT_ASSIGN_OR_RETURN(endpoints.urls, ListFailoverUrls(endpoints, retry_timeout));
   BackupClient client(std::move(endpoints), retry_timeout);
-  const Result<int64_t> record_count = CopyCluster(client, writer, path, passphrase);
-  if (!record_count) {
-    return MakeError(record_count.error().code, "{} was not written:\n  {}", path.string(),
-                     record_count.error().message);
-  }
+  const auto describe_failure = [&](const Error& error) {
+    return MakeError(error.code, "{} was not written:\n  {}", path.string(), error.message);
+  };
+  const Result<BackupMountPoints> mount_points = ReadMountPoints(client);
+  if (!mount_points) return describe_failure(mount_points.error());
+  const Result<BackupLocation> location =
+      BackupLocation::Open(path, *mount_points, options.allows_unmounted);
+  if (!location) return describe_failure(location.error());
+  SEQSPLIT_ASSIGN_OR_RETURN(ArchiveWriter writer, ArchiveWriter::Create(path, passphrase));
+  BackupFileCollector files(client, writer);
+  const Result<int64_t> record_count = CopyCluster(client, writer, files, path, passphrase);
+  if (!record_count) return describe_failure(record_count.error());
   SEQSPLIT_ASSIGN_OR_RETURN(const uint64_t byte_count, writer.Commit());
   fmt::print("Wrote {}: {} records, {:.1f} MB in {:.1f} s.\n", path.string(), *record_count,
              static_cast<double>(byte_count) / 1e6,
@@ -120,11 +153,7 @@ Status WriteBackup(const BackupOptions& options, const Passphrase& passphrase) {
                "It is not encrypted, so whoever can read it can read everybody's records; see "
                "--passphrase-file.\n");
   }
-  const nlohmann::json report = {{"record_count", *record_count}};
-  if (const Result<std::string> reply = client.RequestFromCluster("", report.dump()); !reply) {
-    fmt::print(stderr, "seqsplit: warning: `seqsplit doctor` will not know of this backup: {}\n",
-               reply.error().message);
-  }
+  ReportBackup(client, *record_count, *location, files.GetFileSystemIds());
   return {};
 }
 
@@ -161,6 +190,8 @@ CommandAction DefineBackup(CLI::App& parser) {
                   "Seconds without progress after which the backup fails")
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
+  parser.add_flag("--allow-unmounted", options->allows_unmounted,
+                  "Write the archive even if the mount that it belongs on is absent");
   options->client.AddOptions(parser);
   return [options, passphrase_option]() -> Status {
     if (options->output_path.empty() && options->verified_path.empty())

@@ -45,6 +45,7 @@ Status BackupFileCollector::CollectFiles(wire::ArchivedCluster& cluster) {
 }
 
 Status BackupFileCollector::CollectNodeFiles(const std::string& url, const json& listing) {
+  file_system_ids_.merge(listing.value("file_system_ids", std::set<std::string>()));
   FileMap authority_files = listing["authority_files"];
   if (authority_files_.empty() || authority_files.contains(kKeyName))
     authority_files_ = std::move(authority_files);

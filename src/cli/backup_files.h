@@ -26,6 +26,9 @@ class BackupFileCollector {
   Status Finish(const std::filesystem::path& previous_path,
                 const std::optional<std::string>& passphrase);
 
+  // Returns the root and data file systems of the nodes that have answered.
+  const std::set<std::string>& GetFileSystemIds() const { return file_system_ids_; }
+
  private:
   Status CollectNodeFiles(const std::string& url, const nlohmann::json& listing);
 
@@ -33,6 +36,7 @@ class BackupFileCollector {
   ArchiveWriter& writer_;
   std::map<std::string, bool> is_vocabulary_written_;  // By ID.
   std::map<std::string, std::string> authority_files_;
+  std::set<std::string> file_system_ids_;
 };
 
 }  // namespace seqsplit

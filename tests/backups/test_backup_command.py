@@ -163,3 +163,41 @@ def test_command_of_the_nightly_unit_writes_an_encrypted_archive(cluster, tmp_pa
     subprocess.run(command, env=environment, check=True)
     [path] = tmp_path.glob("office share/seqsplit-???.backup")
     assert "is encrypted" in run_seqsplit("backup", "--verify", path, check=False).stderr
+
+
+def run_backups_in_mount_namespace(cluster, directory, script):
+    """In `script`, `backup` writes to $NAS and prints its exit status, and `doctor` is the command."""
+    (directory / "office nas/nightly").mkdir(parents=True)
+    functions = """
+        backup() { "$0" backup --output "$NAS/nightly/archive" "$@" >&2; echo "status $?"; }
+        doctor() { "$0" doctor | grep -c "backup location"; }
+        mount_nas() { mount -t tmpfs nas "$NAS" && mkdir "$NAS/nightly"; }
+    """
+    environment = os.environ | {
+        "NAS": directory / "office nas",
+        "SEQSPLIT_CLUSTER": cluster.cluster_file,
+    }
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", functions + script, BINARY_PATH]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+def test_backup_fails_if_the_mount_of_an_earlier_backup_is_absent(cluster, tmp_path):
+    script = """
+        mount_nas; backup; doctor; umount "$NAS"
+        "$0" backup --output "$NAS/../manual" >&2
+        backup; ls "$NAS/nightly"
+        backup --allow-unmounted; backup; doctor
+    """
+    result = run_backups_in_mount_namespace(cluster, tmp_path, script)
+    expected_lines = ["status 0", "0", "status 1", "status 0", "status 0", "1"]
+    assert result.stdout.splitlines() == expected_lines, result.stderr
+    assert "was a mount point at an earlier backup" in result.stderr
+
+
+def test_first_backup_fails_if_a_mount_of_fstab_is_absent(cluster, tmp_path):
+    mount_point = str(tmp_path / "office nas").replace(" ", "\\040")
+    (tmp_path / "fstab").write_text(f"nas:/backups {mount_point}/ nfs nofail 0 0\n")
+    script = """mount --bind "$NAS/../fstab" /etc/fstab; backup; mount_nas; backup"""
+    result = run_backups_in_mount_namespace(cluster, tmp_path, script)
+    assert result.stdout.splitlines() == ["status 1", "status 0"], result.stderr
+    assert "/etc/fstab lists" in result.stderr

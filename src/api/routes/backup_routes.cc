@@ -7,6 +7,7 @@
 
 #include "api/library/library_access.h"
 #include "api/routes/route.h"
+#include "base/mounted_file_system.h"
 #include "cluster/predecessors.h"
 #include "library/backup_hold.h"
 #include "tokenizer/vocabulary_id.h"
@@ -85,10 +86,13 @@ RouteResult GetPage(RequestContext& context) {
 
 Result<json> DescribeFiles(const ApiServices& services) {
   const HttpServerSettings& settings = services.settings;
-  json files = {{"model", settings.model_name},
-                {"weight_bits", settings.model_shape.weight_bit_count},
-                {"vocabulary_ids", json::array()},
-                {"authority_files", settings.read_authority_files()}};
+  json files = {
+      {"model", settings.model_name},
+      {"weight_bits", settings.model_shape.weight_bit_count},
+      {"vocabulary_ids", json::array()},
+      {"authority_files", settings.read_authority_files()},
+      {"file_system_ids", json::array({IdentifyMountedFileSystem("/"),
+                                       IdentifyMountedFileSystem(settings.vocabulary_directory)})}};
   std::error_code error;
   for (fs::directory_iterator entry(settings.vocabulary_directory, error), end; entry != end;
        entry.increment(error)) {
@@ -140,10 +144,13 @@ RouteResult GetLastBackup(RequestContext& context) {
 RouteResult RecordBackup(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
+  const json* mount_points = fields.GetJson("mount_points");
   const json backup = {
       {"completed_at", ReadUnixSeconds()},
       {"record_count",
        fields.GetInteger("record_count", 0, std::numeric_limits<int>::max()).value_or(0)},
+      {"is_on_node_disk", fields.GetBool("is_on_node_disk").value_or(false)},
+      {"mount_points", mount_points != nullptr ? *mount_points : json::object()},
       {"key_id", context.principal.key_id},
       {"client_address", context.client_address}};
   if (const ApiStatus status = fields.Finish(); !status) co_return std::unexpected(status.error());

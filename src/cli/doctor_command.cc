@@ -158,8 +158,8 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   }
   if (storage.value("may_have_lost_records", false)) {
     problems.emplace_back(
-        "several stores were emptied at once or replaced by backups, so any record that only they "
-        "held is lost");
+        "several stores were emptied at once, removed without a handover or replaced by backups, "
+        "so any record that only they held is lost");
   }
   const std::string_view remedy =
       "If a backup, a set-aside store or a stopped node's data directory has them, run `seqsplit "
@@ -174,8 +174,9 @@ void CheckLostRecords(Report& report, const std::string& subject, const ClusterE
   Report::RecommendCheck(false, subject, problem + ". The loss is now accepted");
 }
 
-// Each field is true if it holds on any node that has answered.
+// Each field has the greatest value of any node that has answered.
 struct MemberSummary {
+  int unavailable_machine_count = 0;
   bool can_commit = false;
   bool needs_authority_key = false;
   bool has_authority_key = false;
@@ -252,6 +253,8 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
   if (failure.is_string() && !failure.get<std::string>().empty()) {
     report.RequireCheck(false, subject + " storage", failure.get<std::string>());
   }
+  summary.unavailable_machine_count =
+      std::max(summary.unavailable_machine_count, storage.value("unavailable_machine_count", 0));
   summary.can_commit |= storage.value("can_commit", false);
   summary.needs_authority_key |= own_status->value("needs_ca_key", false);
   summary.has_authority_key |= own_status->value("has_ca_key", false);
@@ -317,6 +320,11 @@ void CheckLastBackup(const ClusterEndpoints& endpoints) {
                   backup.value("record_count", 0), backup.value("key_id", ""),
                   backup.value("client_address", "")),
       "run `seqsplit backup`, or read `journalctl -u seqsplit-backup` if the timer is enabled");
+  if (backup.value("is_on_node_disk", false)) {
+    Report::RecommendCheck(false, "backup location",
+                           "the last archive is on a node's own disk, and would be lost with that "
+                           "machine; write it to a share or another disk, and check its mount");
+  }
 }
 
 void CheckCluster(Report& report, const ClientOptions& options,
@@ -352,11 +360,15 @@ void CheckCluster(Report& report, const ClientOptions& options,
   }
   for (const auto& [subject, problem] : ListNetworkFindings(*status))
     Report::RecommendCheck(problem.empty(), subject, problem);
-  if (absent_machines.size() >= kReplicaCount) {
+  // A node of release 0.3.0 reports no count.
+  if (const int unavailable_count =
+          std::max(summary.unavailable_machine_count, static_cast<int>(absent_machines.size()));
+      unavailable_count >= kReplicaCount) {
     report.RequireCheck(false, "record copies",
-                        fmt::format("{} storage machines are down, and a record is on only {}, so "
-                                    "some can have no reachable copy; start them",
-                                    absent_machines.size(), kReplicaCount));
+                        fmt::format("{} storage machines are down, or emptied or removed and not "
+                                    "yet repaired. A record is on only {}, so some can have no "
+                                    "reachable copy; start those that are down",
+                                    unavailable_count, kReplicaCount));
   }
   if (summary.needs_authority_key) {
     Report::RecommendCheck(

@@ -416,6 +416,7 @@ nlohmann::json Replication::DescribeStatus() const {
           {"unfinished_background_count", components_->replica.GetUnfinishedBackgroundIds().size()},
           {"lost_record_count", components_->audit.CountLostRecords()},
           {"may_have_lost_records", components_->audit.MayHaveLostRecords()},
+          {"unavailable_machine_count", components_->context.directory.CountUnavailableMachines()},
           {"is_auditing", components_->audit.IsRunning()},
           {"under_replicated_record_count", components_->repair.CountUnderReplicatedRecords()}};
 }

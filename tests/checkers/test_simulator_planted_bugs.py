@@ -114,7 +114,7 @@ PLANTED_BUGS = {
     ),
     "a dead node's removal is always refused": PlantedBug(
         "cluster/catalog/removal_check.cc",
-        "!awaits_handover && IsLastRetirementRepaired(context_)",
+        "!awaits_handover && context_.directory.IsLastRetirementRepaired()",
         "false",
         "removal",
         "fault: removal",

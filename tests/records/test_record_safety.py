@@ -230,3 +230,38 @@ def test_backups_taken_in_turn_survive_outages_of_all_three_holders(start_cluste
         shutil.move(node.data_dir + ".backup", node.data_dir)
     restored = start_cluster("--restore", cluster.directory, name="restored", node_count=2)
     assert list_record_ids(restored.nodes[0]) == response_ids
+
+
+def test_three_lost_machines_fail_remove_and_doctor(start_cluster):
+    cluster = start_cluster(node_count=7)
+    wait_until_restored(cluster.nodes)
+    witness, (*emptied_nodes, absent_node) = cluster.nodes[0], cluster.nodes[4:]
+    for node in cluster.nodes[4:]:
+        node.stop()
+    wait_until(lambda: len(get_storage_status(witness)["missing_nodes"]) == 3)
+    witness.request_json(f"/v1/admin/nodes/{absent_node.id}", method="DELETE", expected_status=409)
+    for node in emptied_nodes:
+        erase_store(node)
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: all(node.is_ready() for node in emptied_nodes))
+    wait_until(lambda: get_storage_status(witness)["missing_nodes"] == [absent_node.id])
+    assert "FAIL  record copies: 3 storage" in cluster.run_command("doctor", check=False).stdout
+    cluster.run_command("remove", absent_node.id, "--accept-loss")
+    wait_until_restored(cluster.nodes[:-1])
+    result = cluster.run_command("doctor", check=False)
+    assert result.returncode == 1
+    assert "removed without a handover" in result.stdout
+
+
+def test_removal_while_one_node_is_off_leaves_lookups_and_backups_complete(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    wait_until_restored(cluster.nodes)
+    *running_nodes, absent_node, removed_node = cluster.nodes
+    response_ids = create_records(cluster.nodes, 2)
+    absent_node.stop()
+    wait_until(lambda: get_storage_status(removed_node)["missing_nodes"] == [absent_node.id])
+    cluster.run_command("remove", removed_node.id)
+    removed_node.stop()
+    wait_until_restored(running_nodes)
+    assert list_record_ids(running_nodes[0]) == response_ids
+    cluster.run_command("backup", "--output", tmp_path / "archive")

@@ -142,6 +142,7 @@ Result<wire::Decision> CatalogChange::BuildDecision() {
     SEQSPLIT_ASSIGN_OR_RETURN(
         next, BuildJointConfiguration(current, std::move(remaining_nodes), context_.view));
     next.mutable_excluded_nodes()->Add(removed_nodes_.begin(), removed_nodes_.end());
+    if (removal_check_) removal_check_->AddHandover(next);
   } else {
     *decision.mutable_entries() = change_.entries;
     auto& change_ids = *next.mutable_recent_change_ids();

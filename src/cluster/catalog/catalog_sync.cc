@@ -45,7 +45,7 @@ void CatalogSync::DetectRetirement() {
   if (context_.storage_set.GetSlot() == 0 ||
       context_.store.GetStatus().state().retired_digest() == retired_digest)
     return;
-  context_.store.MarkUnrestored(retired_digest);
+  context_.store.MarkUnrestored(retired_digest, context_.storage_set.FindHandover());
   restoration_id_ = 0;
   for (auto& [node, peer] : peers_) peer.request_id.reset();
 }
@@ -282,6 +282,13 @@ bool CatalogSync::CanSkipRestoration() const {
          std::ranges::count_if(members, is_restored) >= 2;
 }
 
+bool CatalogSync::IsExemptFromRestoration(const NodeId& node) const {
+  const wire::Handover* handover = context_.storage_set.FindHandover();
+  return handover != nullptr && context_.store.GetVoterState().was_restored_before_handover() &&
+         !context_.store.GetStatus().state().is_copy() && !context_.view.IsReachable(node) &&
+         std::ranges::count(handover->absent_nodes(), node) > 0;
+}
+
 void CatalogSync::UpdateRestoredState() {
   if (context_.store.GetStatus().state().is_restored()) return;
   const NodeId& self = context_.view.self;
@@ -296,7 +303,7 @@ void CatalogSync::UpdateRestoredState() {
       members, [&](const NodeId& node) { return context_.view.nodes.contains(node); });
   bool have_all_repaired = true;
   for (const auto& [node, peer] : peers_) {
-    const bool is_member = members.contains(node);
+    const bool is_member = members.contains(node) && !IsExemptFromRestoration(node);
     has_storage_peer |= is_member;
     if (is_member || context_.view.IsReachable(node))
       have_all_answered &= peer.exchange.has_value();

@@ -28,7 +28,8 @@ struct CatalogExchange {
 // A new store becomes restored in two rounds. After the first, no gateway still counts an
 // acknowledgement from the previous store. In the second, every storage node reports that the
 // records that it held at that point have their replicas. Removing a storage node loses its
-// copies too, so every store then goes through the same rounds.
+// copies too, so every store then goes through the same rounds, but without the members that were
+// absent throughout that node's handover.
 class CatalogSync {
  public:
   // Tells whether the repairs that were pending here at the given time are complete.
@@ -92,6 +93,8 @@ class CatalogSync {
   void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
   // True if the two rounds cannot end now, and this store does not need them.
   bool CanSkipRestoration() const;
+  // True if `node` is unreachable, and can have no copy that this store's restoration waits for.
+  bool IsExemptFromRestoration(const NodeId& node) const;
   wire::StoreStatus BuildStatus(bool includes_unix_time) const;
   void UpdateRestoredState();
 

@@ -4,19 +4,13 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/configuration_change.h"
+
 namespace seqsplit {
 namespace {
 
 constexpr Duration kCheckTimeout = std::chrono::seconds(4);
 constexpr Duration kRequestInterval = std::chrono::milliseconds(200);
-
-// True if the copies of all retired nodes are restored, as far as another node had one.
-// A store becomes restored only after every member has reported its repairs, so one is enough.
-bool IsLastRetirementRepaired(const ReplicationContext& context) {
-  return std::ranges::any_of(context.storage_set.GetMembers(), [&](const NodeId& node) {
-    return context.directory.IsRestored(node);
-  });
-}
 
 }  // namespace
 
@@ -29,10 +23,20 @@ std::optional<Status> RemovalCheck::Poll() {
   if (IsHandoverComplete()) return Status();
   // A store that fails writes may also fail the reads of a handover.
   const bool awaits_handover = can_hand_over && context_.directory.IsWritable(node_);
-  if (!awaits_handover && IsLastRetirementRepaired(context_) && ListIncompleteStores().empty())
+  if (!awaits_handover && context_.directory.IsLastRetirementRepaired() &&
+      ListIncompleteStores().empty() && !CanAllCopiesBeAbsent()) {
     return Status();
+  }
   if (context_.core.now < deadline_) return std::nullopt;
   return std::unexpected(BuildTimeoutError());
+}
+
+void RemovalCheck::AddHandover(wire::Configuration& joint) const {
+  if (!IsHandoverComplete()) return;
+  wire::Handover& handover = *joint.mutable_handover();
+  handover.set_previous_retired_digest(retired_digest_);
+  handover.set_retired_digest(BuildNextConfiguration(joint).retired_digest());
+  *handover.mutable_absent_nodes() = reply_.absent_nodes();
 }
 
 bool RemovalCheck::IsHandoverComplete() const {
@@ -74,13 +78,21 @@ std::vector<NodeId> RemovalCheck::ListIncompleteStores() const {
   for (const wire::StorageNode& member : context_.storage_set.GetConfiguration().nodes()) {
     const NodeId& node = member.node_id();
     const wire::StoreStatus& status = context_.directory.GetStatus(node);
-    // A node that is off is taken to keep its disk. Its own removal is checked in turn.
+    // One node that is off is taken to keep its disk. Otherwise its own removal is refused, or
+    // RecordAudit reports its emptied store.
     if (node == node_ || (status.process_id() == 0 && !context_.view.IsReachable(node))) continue;
     const bool has_first_disk = member.joining_disk_id() == status.state().disk_id();
     if (!status.accepts_writes() || !(status.state().is_restored() || has_first_disk))
       nodes.push_back(node);
   }
   return nodes;
+}
+
+bool RemovalCheck::CanAllCopiesBeAbsent() const {
+  std::set<NodeId> nodes = context_.storage_set.GetMembers();
+  std::erase_if(
+      nodes, [&](const NodeId& node) { return node != node_ && context_.view.IsReachable(node); });
+  return context_.storage_set.CountMachines(nodes) >= kReplicaCount;
 }
 
 Error RemovalCheck::BuildTimeoutError() const {
@@ -91,7 +103,8 @@ Error RemovalCheck::BuildTimeoutError() const {
   }
   const std::vector<NodeId> incomplete_stores = ListIncompleteStores();
   const std::string cause =
-      incomplete_stores.empty()
+      CanAllCopiesBeAbsent() ? "the machines with its other copies can be among those that are down"
+      : incomplete_stores.empty()
           ? "the copies of an earlier member are not restored"
           : fmt::format("the copies of {} are not restored", fmt::join(incomplete_stores, ", "));
   std::vector<NodeId> unwritable_nodes;

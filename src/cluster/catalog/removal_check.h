@@ -11,7 +11,8 @@ namespace seqsplit {
 //
 // A node that can be reached hands its copies over, and reports when they have their replicas
 // elsewhere. Otherwise the removal rests on the commit rule: every record is on two members, unless
-// a disk or a node was lost and the restoration that follows has not finished.
+// a disk or a node was lost and the restoration that follows has not finished. Absent members
+// can have lost their disks, so a closed record must also have a copy on a reachable one.
 class RemovalCheck {
  public:
   RemovalCheck(ReplicationContext& context, NodeId node);
@@ -23,6 +24,9 @@ class RemovalCheck {
   // can be.
   std::optional<Status> Poll();
 
+  // Adds the node's handover, if that is complete, to the configuration that starts its removal.
+  void AddHandover(wire::Configuration& joint) const;
+
  private:
   // True if the node has reported that its copies have their replicas elsewhere.
   bool IsHandoverComplete() const;
@@ -30,6 +34,8 @@ class RemovalCheck {
   void RequestHandover();
   // Returns the remaining members that can lack copies which their nodes acknowledged.
   std::vector<NodeId> ListIncompleteStores() const;
+  // True if the node and the absent members are on as many machines as a record has copies.
+  bool CanAllCopiesBeAbsent() const;
   Error BuildTimeoutError() const;
 
   ReplicationContext& context_;

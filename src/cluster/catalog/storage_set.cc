@@ -103,6 +103,13 @@ void StorageSet::AddLegacyNodes() {
   }
 }
 
+const wire::Handover* StorageSet::FindHandover() const {
+  const wire::Handover& handover = configuration_.handover();
+  return configuration_.has_handover() && handover.retired_digest() == GetRetiredDigest()
+             ? &handover
+             : nullptr;
+}
+
 bool StorageSet::HasQuorum(const std::set<NodeId>& present) const {
   if (AwaitsUpgrade()) {
     const auto missing_count = std::ranges::count_if(

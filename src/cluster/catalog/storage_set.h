@@ -64,6 +64,8 @@ class StorageSet {
   // A hash of the nodes whose copies are gone: they were removed, or became `--lend-only` members
   // in a release up to 0.2.4.
   uint64_t GetRetiredDigest() const { return configuration_.retired_digest(); }
+  // Returns null unless the latest node to retire had handed its records over.
+  const wire::Handover* FindHandover() const;
 
  private:
   void AddLegacyNodes();

@@ -166,6 +166,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
   status_.mutable_state()->set_disk_id(new_disk_id);
   status_.mutable_state()->set_has_lost_writes(true);
   status_.mutable_state()->set_is_restored(false);
+  voter_.clear_was_restored_before_handover();
   voter_.set_needs_catch_up(true);
   voter_.set_lacks_key_votes(true);
   is_replacement_ = true;
@@ -211,10 +212,19 @@ void LocalStore::MarkKeyVotesPresent() {
 void LocalStore::MarkRestored() {
   is_replacement_ = false;
   status_.mutable_state()->set_is_restored(true);
+  voter_.clear_unrepaired_removal_count();
+  voter_.clear_was_restored_before_handover();
   PublishStatus();
 }
 
-void LocalStore::MarkUnrestored(uint64_t retired_digest) {
+void LocalStore::MarkUnrestored(uint64_t retired_digest, const wire::Handover* handover) {
+  const wire::StoreState& state = status_.state();
+  voter_.set_was_restored_before_handover(handover != nullptr && state.is_restored() &&
+                                          state.retired_digest() ==
+                                              handover->previous_retired_digest());
+  // A new store also learns of removals that were repaired long ago.
+  if (handover == nullptr && !voter_.needs_catch_up())
+    voter_.set_unrepaired_removal_count(voter_.unrepaired_removal_count() + 1);
   status_.mutable_state()->set_retired_digest(retired_digest);
   status_.mutable_state()->set_is_restored(false);
   PublishStatus();

@@ -53,7 +53,8 @@ class LocalStore {
   void MarkKeyVotesRestored();
   void MarkKeyVotesPresent();
   void MarkRestored();
-  void MarkUnrestored(uint64_t retired_digest);
+  // `handover` is that of the node that has retired, or null.
+  void MarkUnrestored(uint64_t retired_digest, const wire::Handover* handover);
 
   // Also clears the acceptor state.
   void SetConfiguration(const wire::Configuration& configuration);

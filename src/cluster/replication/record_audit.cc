@@ -54,27 +54,20 @@ void RecordAudit::AcceptLoss(CallId call_id) {
 
 void RecordAudit::DetectEmptiedStores() {
   if (!context_.store.GetStatus().is_loaded()) return;
-  std::set<std::string_view> machines;
-  std::set<std::string_view> replaced_machines;
-  // Copies alone can be a move. Beside a loss they count as backups, because the lost stores can
-  // have been the only ones that saw the originals get further.
-  bool has_certain_loss = false;
-  for (const wire::StorageNode& node : context_.storage_set.GetConfiguration().nodes()) {
-    machines.insert(node.machine_id());
-    const wire::StoreState& state = context_.directory.GetStatus(node.node_id()).state();
-    has_certain_loss |= state.has_lost_writes() || state.is_outdated_copy();
-    if (state.has_lost_writes() || state.is_copy()) replaced_machines.insert(node.machine_id());
-  }
-  if (MayHaveLostRecords() || !has_certain_loss ||
-      !CanHoldAllCopies(std::ssize(replaced_machines), std::ssize(machines))) {
+  const StoreDirectory& directory = context_.directory;
+  const int64_t replaced_count = std::ssize(directory.ListReplacedMachines());
+  if (MayHaveLostRecords() || replaced_count == 0) return;
+  // A removal without a handover relied on every other store, as RemovalCheck explains.
+  const int removal_count = directory.CountUnrepairedRemovals();
+  const StorageNodes& nodes = context_.storage_set.GetConfiguration().nodes();
+  if (removal_count == 0 && !CanHoldAllCopies(replaced_count, std::ssize(ListVoters(nodes))))
     return;
-  }
   context_.store.EditVoterState().set_may_have_lost_records(true);
   context_.core.outbox.log_entries.push_back(
       {LogEntry::Level::kError,
-       fmt::format("The stores of {} machines were emptied at once or replaced by backups. Records "
-                   "that only the previous stores held are lost",
-                   replaced_machines.size())});
+       fmt::format("The stores of {} machines were emptied at once, removed without a handover or "
+                   "replaced by backups. Records that only the previous stores held are lost",
+                   replaced_count + removal_count)});
 }
 
 void RecordAudit::HandleTick() {

@@ -13,7 +13,8 @@ namespace seqsplit {
 
 // Finds the records of which this node has only a released summary, and that no store holds any
 // more. A record can also be lost without such a summary, so it reports when as many stores as a
-// record has copies are emptied or replaced by backups at once.
+// record has copies are emptied or replaced by backups at once, or one is while the copies of a
+// node that left without a handover are not restored.
 //
 // Only a lost disk or member can cause that, so a pass runs when the members' disks have changed
 // and all are restored. Replies are not simultaneous, so a record that moves can be missed once; it

@@ -16,7 +16,9 @@ void RecordHandover::HandleRequest(const ReplyAddress& address,
     context_.store.SetLeaving(true);
     start_time_ = context_.core.now;
     retired_digest_ = retired_digest;
+    absent_nodes_ = context_.storage_set.GetMembers();
   }
+  UpdateAbsentNodes();
   end_time_ = context_.core.now + kLeavingTimeout;
   wire::ReplicationMessage message;
   wire::HandoverReply& reply = *message.mutable_handover_reply();
@@ -24,10 +26,16 @@ void RecordHandover::HandleRequest(const ReplyAddress& address,
                         request.retired_digest() == retired_digest &&
                         context_.store.GetStatus().is_loaded());
   reply.set_remaining_record_count(repair_.CountRepairsUpTo(start_time_));
+  reply.mutable_absent_nodes()->Assign(absent_nodes_.begin(), absent_nodes_.end());
   context_.messenger.Reply(address, std::move(message));
 }
 
+void RecordHandover::UpdateAbsentNodes() {
+  std::erase_if(absent_nodes_, [&](const NodeId& node) { return context_.view.IsReachable(node); });
+}
+
 void RecordHandover::HandleTick() {
+  UpdateAbsentNodes();
   if (context_.store.GetStatus().is_leaving() && context_.core.now >= end_time_)
     context_.store.SetLeaving(false);
 }

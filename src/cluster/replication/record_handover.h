@@ -16,11 +16,14 @@ class RecordHandover {
   void HandleTick();
 
  private:
+  void UpdateAbsentNodes();
+
   ReplicationContext& context_;
   RecordRepair& repair_;
   Instant start_time_;
   Instant end_time_;
-  uint64_t retired_digest_ = 0;  // At `start_time_`.
+  uint64_t retired_digest_ = 0;    // At `start_time_`.
+  std::set<NodeId> absent_nodes_;  // The members that have been unreachable since `start_time_`.
 };
 
 }  // namespace seqsplit

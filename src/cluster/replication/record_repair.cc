@@ -229,7 +229,14 @@ std::set<NodeId> RecordRepair::UpdateAbsences() {
   };
   std::erase_if(deferral_end_times_, [&](const auto& entry) { return !is_absent(entry.first); });
   std::set<NodeId> awaited_nodes;
+  if (std::ranges::none_of(members, is_absent)) return awaited_nodes;
   const Instant now = context_.core.now;
+  // After the loss of a store, no restart is awaited: the absent node can have lost its own too.
+  const StoreDirectory& directory = context_.directory;
+  if (!directory.ListReplacedMachines().empty() || directory.CountUnrepairedRemovals() > 0 ||
+      std::ranges::any_of(members, std::bind_front(&StoreDirectory::HasFailedToLoad, &directory))) {
+    return awaited_nodes;
+  }
   for (const NodeId& node : members) {
     if (is_absent(node) &&
         now < deferral_end_times_.try_emplace(node, now + kDeferralPeriod).first->second) {

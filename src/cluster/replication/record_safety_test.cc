@@ -248,5 +248,83 @@ TEST(RemovalTest, AbsentNodeCanBeRemovedAfterItsReplacementHasJoined) {
   EXPECT_EQ(GetErrorCode(cluster.Call(0, BuildRemoval(2))), std::nullopt);
 }
 
+TEST(RemovalTest, AbsentNodeStaysWhileTwoOthersAreAbsent) {
+  TestCluster cluster(7);
+  for (int index = 4; index < 7; ++index) cluster.Crash(index);
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, BuildRemoval(6))), ErrorCode::kConflict);
+  cluster.Start(4);
+  cluster.RunFor(6s);
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, BuildRemoval(6))), std::nullopt);
+}
+
+TEST(RemovalTest, StoreThatIsEmptiedBeforeARemovalIsRepairedIsReported) {
+  TestCluster cluster(5);
+  cluster.Crash(3);
+  cluster.Crash(4);
+  RemoveAndErase(cluster, 0, 4);
+  cluster.RunFor(6s);
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(6s);
+  EXPECT_EQ(GetStatusCount(cluster, 0, "unavailable_machine_count"), 2);
+  cluster.RestartWithEmptyDisk(3);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(MayHaveLostRecords(cluster, 0));
+  EXPECT_EQ(GetStatusCount(cluster, 0, "unavailable_machine_count"), 0);
+}
+
+TEST(RemovalTest, StoreThatIsEmptiedAfterAHandoverOrARepairIsNotReported) {
+  TestCluster cluster(6);
+  cluster.Crash(3);
+  RemoveAndErase(cluster, 0, 5);
+  cluster.RestartWithEmptyDisk(3);
+  cluster.RunFor(10s);
+  cluster.Crash(4);
+  RemoveAndErase(cluster, 0, 4);
+  cluster.RunFor(10s);
+  cluster.RestartWithEmptyDisk(3);
+  cluster.RunFor(10s);
+  for (int index = 0; index < 4; ++index) EXPECT_FALSE(MayHaveLostRecords(cluster, index));
+}
+
+bool IsRestored(TestCluster& cluster, int index) {
+  return cluster.GetReplication(index).DescribeStatus().at("is_restored");
+}
+
+TEST(RemovalTest, StoresAreRestoredWithoutAMemberThatWasOffDuringTheHandover) {
+  TestCluster cluster(7);
+  const std::vector<std::string> ids = CreateRecords(cluster, 7, 21);
+  cluster.Crash(4);
+  for (const int removed_index : {6, 5}) {
+    RemoveAndErase(cluster, 0, removed_index);
+    cluster.RunFor(6s);
+    for (int index = 0; index < 4; ++index) EXPECT_TRUE(IsRestored(cluster, index));
+  }
+  cluster.Start(4);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(IsRestored(cluster, 4));
+  for (const std::string& id : ids) ASSERT_GE(cluster.ListHolders(id, 4).size(), 3);
+}
+
+TEST(RemovalTest, RestorationAwaitsAnAbsentMemberWithoutAHandover) {
+  TestCluster cluster(5);
+  cluster.Crash(3);
+  ASSERT_EQ(GetErrorCode(cluster.Call(0, BuildRemoval(4, /*accepts_record_loss=*/true))),
+            std::nullopt);
+  cluster.RunFor(10s);
+  EXPECT_FALSE(IsRestored(cluster, 0));
+}
+
+TEST(RecordAuditTest, EmptiedAndAbsentMachinesAreCountedTogether) {
+  TestCluster cluster(7);
+  cluster.Crash(4);
+  cluster.RestartWithEmptyDisk(5);
+  cluster.RestartWithEmptyDisk(6);
+  cluster.RunFor(10s);
+  EXPECT_EQ(GetStatusCount(cluster, 0, "unavailable_machine_count"), 3);
+  cluster.Start(4);
+  cluster.RunFor(10s);
+  EXPECT_EQ(GetStatusCount(cluster, 0, "unavailable_machine_count"), 0);
+}
+
 }  // namespace
 }  // namespace seqsplit

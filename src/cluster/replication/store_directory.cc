@@ -45,6 +45,45 @@ bool StoreDirectory::CanReleaseCopies() const {
   return !view_.nodes.at(view_.self).is_draining && !local_store_.GetStatus().is_leaving();
 }
 
+std::set<std::string> StoreDirectory::ListReplacedMachines() const {
+  std::set<std::string> machines;
+  // Copies alone can be a move. Beside a loss they count as backups, because the lost stores can
+  // have been the only ones that saw the originals get further.
+  bool has_certain_loss = false;
+  for (const wire::StorageNode& node : storage_set_.GetConfiguration().nodes()) {
+    const wire::StoreState& state = GetStatus(node.node_id()).state();
+    has_certain_loss |= state.has_lost_writes() || state.is_outdated_copy();
+    if (state.has_lost_writes() || state.is_copy()) machines.insert(node.machine_id());
+  }
+  if (!has_certain_loss) machines.clear();
+  return machines;
+}
+
+int StoreDirectory::CountUnrepairedRemovals() const {
+  const int count = local_store_.GetVoterState().unrepaired_removal_count();
+  return count == 0 || IsLastRetirementRepaired() ? 0 : count;
+}
+
+// A store becomes restored only after every member has reported its repairs, so one is enough.
+bool StoreDirectory::IsLastRetirementRepaired() const {
+  return std::ranges::any_of(storage_set_.GetMembers(),
+                             [&](const NodeId& node) { return IsRestored(node); });
+}
+
+int StoreDirectory::CountUnavailableMachines() const {
+  std::set<std::string> machines = ListReplacedMachines();
+  for (const wire::StorageNode& node : storage_set_.GetConfiguration().nodes()) {
+    if (!view_.IsReachable(node.node_id()) || HasFailedToLoad(node.node_id()))
+      machines.insert(node.machine_id());
+  }
+  return static_cast<int>(machines.size()) + CountUnrepairedRemovals();
+}
+
+bool StoreDirectory::HasFailedToLoad(const NodeId& node) const {
+  const wire::StoreStatus& status = GetStatus(node);
+  return status.process_id() != 0 && !status.is_loaded();
+}
+
 int StoreDirectory::CountWritableMachines() const {
   return CountMachines(&StoreDirectory::IsWritable);
 }

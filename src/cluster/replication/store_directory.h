@@ -36,6 +36,12 @@ class StoreDirectory {
   // True if `node` has the copies that were lost with its earlier stores and with retired nodes.
   bool IsRestored(const NodeId& node) const;
 
+  // True if the copies of all retired nodes are restored, as far as another node had one.
+  bool IsLastRetirementRepaired() const;
+
+  // True if `node` has reported that it cannot read its store.
+  bool HasFailedToLoad(const NodeId& node) const;
+
   // True if `node` is reachable, admitted and accepts writes.
   bool IsWritable(const NodeId& node) const;
 
@@ -45,6 +51,13 @@ class StoreDirectory {
 
   // False while this node drains or leaves, because its data directory may be copied next.
   bool CanReleaseCopies() const;
+
+  // Returns the machines whose stores were emptied or rolled back, and are not restored yet.
+  std::set<std::string> ListReplacedMachines() const;
+  // Returns the number of nodes that left without a handover, and whose copies are not restored.
+  int CountUnrepairedRemovals() const;
+  // Returns the sum of those, and of the machines that are replaced, unreachable or unreadable.
+  int CountUnavailableMachines() const;
 
   // Both counts stop at kReplicaCount.
   int CountWritableMachines() const;

@@ -1,5 +1,7 @@
 // `seqsplit reference` and `seqsplit verify`.
 
+#include <algorithm>
+#include <cmath>
 #include <cstdio>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -26,6 +28,37 @@ Result<nlohmann::json> ReadJsonFile(const std::string& path) {
   auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (json.is_discarded()) return MakeError(ErrorCode::kInvalidArgument, "{} is not JSON", path);
   return json;
+}
+
+// A record prints a float as a double, and a reply with the fewest digits.
+bool IsSameValue(const nlohmann::json& recorded, const nlohmann::json& expected) {
+  if (expected.is_number_float()) {
+    return recorded.is_number() ? recorded.get<float>() == expected.get<float>()
+                                : recorded.is_null() && !std::isfinite(expected.get<float>());
+  }
+  if (!expected.is_structured()) return recorded == expected;
+  return recorded.type() == expected.type() && recorded.size() == expected.size() &&
+         std::equal(recorded.begin(), recorded.end(), expected.begin(), IsSameValue);
+}
+
+// Compares every field that a token of `json` has. A parsed token lacks its plan ID, and does not
+// distinguish a log probability of 0 or an empty list from an absent one.
+Status VerifyTokenFields(const Record& reference, const nlohmann::json& json) {
+  const nlohmann::json expected_tokens =
+      FormatRecordJson(reference.header, reference.tokens)["tokens"];
+  for (size_t index = 0; index < expected_tokens.size(); ++index) {
+    const nlohmann::json& token = json["tokens"][index];
+    for (const auto& [name, expected] : expected_tokens[index].items()) {
+      if (!token.contains(name) || IsSameValue(token[name], expected)) continue;
+      return MakeError(ErrorCode::kDataCorrupt, "token {} has the {} {}, but the reference has {}",
+                       index, name, token[name].dump(), expected.dump());
+    }
+    if (token.contains("logprob") && !expected_tokens[index].contains("logprob")) {
+      return MakeError(ErrorCode::kDataCorrupt,
+                       "token {} has a logprob, but the record's sampling has none", index);
+    }
+  }
+  return {};
 }
 
 // Compares the fields that are derived from the tokens, where `json` has them.
@@ -67,7 +100,9 @@ Result<size_t> VerifyRecordFile(const Model& model, PlanRunner& runner, const st
   }
   const bool is_complete =
       json.contains("state") && json["state"] == GetStateName(RecordState::kCompleted);
-  SEQSPLIT_RETURN_IF_ERROR(VerifyRecord(model, runner, record, is_complete));
+  Record reference{record.header};
+  SEQSPLIT_ASSIGN_OR_RETURN(reference.tokens, VerifyRecord(model, runner, record, is_complete));
+  SEQSPLIT_RETURN_IF_ERROR(VerifyTokenFields(reference, json));
   SEQSPLIT_RETURN_IF_ERROR(VerifyText(model.tokenizer, record, json));
   SEQSPLIT_RETURN_IF_ERROR(VerifyDroppedText(record.header));
   return record.tokens.size();

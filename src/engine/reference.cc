@@ -57,10 +57,11 @@ Status RunReference(Runtime& runtime, const wire::ResponseHeader& header,
   return {};
 }
 
-Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record,
-                    bool is_complete) {
-  const auto check_end = [&](bool has_reference_ended) -> Status {
-    if (!is_complete || has_reference_ended) return {};
+Result<std::vector<wire::Token>> VerifyRecord(const Model& model, PlanRunner& runner,
+                                              const Record& record, bool is_complete) {
+  std::vector<wire::Token> expected;
+  const auto check_end = [&](bool has_reference_ended) -> Result<std::vector<wire::Token>> {
+    if (!is_complete || has_reference_ended) return std::move(expected);
     return MakeError(ErrorCode::kDataCorrupt,
                      "the record is completed with {} tokens, but the reference continues",
                      record.tokens.size());
@@ -75,7 +76,6 @@ Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record
 
   // Logits arrive from several threads, a batch at a time, and the generator needs them in order.
   TokenGenerator generator(model, record.header, {}, std::move(matcher));
-  std::vector<wire::Token> expected;
   std::map<int64_t, std::vector<float>> pending_logits;
   std::mutex mutex;
   const int first_position = std::ssize(prompt) - 1;

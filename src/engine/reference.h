@@ -19,8 +19,8 @@ Status RunReference(Runtime& runtime, const wire::ResponseHeader& header,
 // before the reference does. Fails with
 // kDataCorrupt, naming the first token that differs, or as RunReference does.
 // The record's tokens run as one prefill, which has the same bits as decoding them, and `runner`
-// reuses the context that the previous record shares with this one.
-Status VerifyRecord(const Model& model, PlanRunner& runner, const Record& record,
-                    bool is_complete = false);
+// reuses the context that the previous record shares with this one. Returns the reference's tokens.
+Result<std::vector<wire::Token>> VerifyRecord(const Model& model, PlanRunner& runner,
+                                              const Record& record, bool is_complete = false);
 
 }  // namespace seqsplit

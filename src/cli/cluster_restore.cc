@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/posix_file.h"
+#include "cli/node_options.h"
 #include "cluster/cluster_settings.h"
 #include "node/https_certificate.h"
 #include "node/storage/state_file.h"
@@ -119,7 +120,7 @@ ClusterRestore::~ClusterRestore() {
   if (erases_temporary_directory_) EraseTemporaryDirectory(temporary_directory_);
 }
 
-Status ClusterRestore::CheckDestinationIsUnused(const fs::path& config_file) const {
+Status ClusterRestore::PrepareDestination(const fs::path& config_file) const {
   const auto is_used = [&](const fs::path& directory) {
     const bool has_store = std::ranges::any_of(
         kStoreFileNames, [&](const char* name) { return PathExists(directory / name); });
@@ -129,6 +130,13 @@ Status ClusterRestore::CheckDestinationIsUnused(const fs::path& config_file) con
   std::vector<std::string> used_paths;
   if (std::ranges::any_of(ListNodeDirectories(data_directory_), is_used))
     used_paths.push_back(data_directory_);
+  if (used_paths.empty() && PathExists(temporary_directory_) && PathExists(config_file)) {
+    std::error_code ignored;
+    if (const Result<NodeOptions> options = ReadNodeOptions(config_file);
+        options && fs::equivalent(options->settings.data_directory, data_directory_, ignored)) {
+      fs::remove(config_file, ignored);
+    }
+  }
   if (PathExists(config_file)) used_paths.push_back(config_file);
   if (used_paths.empty()) return {};
   return MakeError(ErrorCode::kConflict,
@@ -196,10 +204,15 @@ Status ClusterRestore::RestoreStore(NewCluster cluster, const SettingTexts& sett
 }
 
 Status ClusterRestore::FinishRestore() {
+  std::fflush(stdout);
+  EraseTemporaryDirectory(temporary_directory_);
+  return SyncParentDirectory(temporary_directory_);
+}
+
+void ClusterRestore::PrintOutcome() {
   const std::set<NodeId> missing_nodes = ListMissingNodes(*inputs_);
   inputs_.reset();
-  EraseTemporaryDirectory(temporary_directory_);
-  SEQSPLIT_RETURN_IF_ERROR(SyncParentDirectory(temporary_directory_));
+  EraseTemporaryDirectory(temporary_directory_ / "inputs");
   fmt::print("Restored {} records into a new cluster, and left out {} deleted or expired ones.\n",
              summary_.record_count, summary_.erased_record_count);
   if (!missing_nodes.empty()) {
@@ -224,8 +237,6 @@ Status ClusterRestore::FinishRestore() {
         summary_.disabled_key_count);
   }
   fmt::print("Keep the inputs until `seqsplit doctor` reports no record with too few copies.\n\n");
-  std::fflush(stdout);
-  return {};
 }
 
 }  // namespace seqsplit

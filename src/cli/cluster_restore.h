@@ -44,7 +44,8 @@ class ClusterRestore {
   ~ClusterRestore();
 
   // Fails with kConflict if `config_file` exists, or if the data directory has a cluster's data.
-  Status CheckDestinationIsUnused(const std::filesystem::path& config_file) const;
+  // It deletes a `config_file` that an interrupted restore into the data directory has written.
+  Status PrepareDestination(const std::filesystem::path& config_file) const;
 
   // Verifies the inputs, and then deletes any earlier secret and admin key. Requires the data
   // directory's lock.
@@ -59,7 +60,10 @@ class ClusterRestore {
   Status RestoreStore(NewCluster cluster, const SettingTexts& setting_texts,
                       const ModelShape& model, const std::filesystem::path& node_directory);
 
-  // Deletes the temporary directory, and prints the outcome.
+  // Erases the copies of the inputs, and prints the outcome.
+  void PrintOutcome();
+
+  // Deletes the temporary directory. Until then, the restore can be repeated.
   Status FinishRestore();
 
  private:

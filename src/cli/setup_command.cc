@@ -270,7 +270,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
   const fs::path& directory = options.settings.data_directory;
   std::optional<ClusterRestore> restore;
   if (!restore_options.paths.empty()) restore.emplace(restore_options, directory);
-  SEQSPLIT_RETURN_IF_ERROR(restore ? restore->CheckDestinationIsUnused(options.config_file)
+  SEQSPLIT_RETURN_IF_ERROR(restore ? restore->PrepareDestination(options.config_file)
                                    : CheckNoInterruptedRestore(directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto state_file,
                             StateFile::Open(directory, options.settings.node_id));
@@ -322,7 +322,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
     SEQSPLIT_RETURN_IF_ERROR(CreateCluster(directory, settings.node_id, settings.machine_id));
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteConfigFile(parser, options.config_file));
-  if (restore) SEQSPLIT_RETURN_IF_ERROR(restore->FinishRestore());
+  if (restore) restore->PrintOutcome();
   SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
   if (proposes_settings) {
     PrintDeadlineProposals(assets.model->config.shape, settings.thread_count, GetDeadline(parser));
@@ -337,7 +337,7 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
     fmt::print("\nBrowsers trust every node once they have imported {}.\n",
                CertificateFiles(directory).authority_certificate.string());
   }
-  return {};
+  return restore ? restore->FinishRestore() : Status();
 }
 
 // Fails unless the data directory is unused, or is that of a member of the cluster of

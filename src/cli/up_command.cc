@@ -296,7 +296,7 @@ Status RestoreCluster(UpOptions options) {
                options.data_directory.string());
     return {};
   }
-  SEQSPLIT_RETURN_IF_ERROR(restore.CheckDestinationIsUnused(/*config_file=*/{}));
+  SEQSPLIT_RETURN_IF_ERROR(restore.PrepareDestination(/*config_file=*/{}));
   SEQSPLIT_RETURN_IF_ERROR(restore.ReadInputs());
   if (const SourceDescription* source = restore.FindModelSource();
       source != nullptr && !options.has_model_option) {
@@ -318,6 +318,7 @@ Status RestoreCluster(UpOptions options) {
                  {"model", options.model.name},
                  {"weight_bits", options.model.weight_bit_count}};
   SEQSPLIT_RETURN_IF_ERROR(WriteFileAtomically(path, description.dump()));
+  restore.PrintOutcome();
   return restore.FinishRestore();
 }
 

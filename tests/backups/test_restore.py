@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
@@ -371,6 +372,32 @@ def test_interrupted_restore_can_be_repeated(stopped_cluster, create_machine, la
     with contextlib.closing(sqlite3.connect(machine.directory / "data/records.db")) as database:
         rows = database.execute("SELECT key FROM record_headers").fetchall()
     assert {key.decode() for (key,) in rows} == response_ids
+
+
+def test_restore_that_ends_after_its_configuration_file_can_be_repeated(
+    stopped_cluster, create_machine
+):
+    directory, response_ids = stopped_cluster
+    machine = create_machine("first")
+    arguments = ["init", *map(str, machine.flags), "--restore", directory]
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(write_descriptor, b"x")
+    os.set_blocking(write_descriptor, True)
+    # The pipe is full, so the command stops where it first flushes its output.
+    with subprocess.Popen([BINARY_PATH, *arguments], stdout=write_descriptor) as process:
+        try:
+            wait_until(machine.config[1].exists)
+        finally:
+            process.kill()
+    os.close(read_descriptor)
+    os.close(write_descriptor)
+    output = run_seqsplit(*arguments).stdout
+    assert f"Restored {len(response_ids)} records" in output
+    assert (machine.directory / "data/admin.key").read_text().strip() in output
+    assert "has an earlier one" in run_seqsplit(*arguments, check=False).stderr
 
 
 def test_up_restores_once_and_keeps_the_model_of_its_inputs(start_cluster, tmp_path):

@@ -300,10 +300,22 @@ void CheckSignIn(Report& report, const ClusterEndpoints& endpoints, const json& 
   }
 }
 
-void CheckLastBackup(const ClusterEndpoints& endpoints) {
+void CheckDamagedFiles(Report& report, const json& damaged_files) {
+  std::vector<std::string> names;
+  for (const json& file : damaged_files)
+    names.push_back(fmt::format("{} of {}", file.value("id", ""), file.value("owner_id", "")));
+  if (names.empty()) return;
+  report.RequireCheck(false, "files",
+                      fmt::format("{} have lost a part: {}. Run `seqsplit merge` with a backup, or "
+                                  "delete them and upload them again",
+                                  names.size(), fmt::join(names, ", ")));
+}
+
+void CheckLastBackup(Report& report, const ClusterEndpoints& endpoints) {
   constexpr std::chrono::hours kMaxAge(48);  // A nightly backup has then been missed.
   const Result<json> reply = RequestJson(endpoints, {.path = "/v1/admin/backup"});
   if (!reply) return Report::RecommendCheck(false, "last backup", reply.error().message);
+  CheckDamagedFiles(report, reply->value("damaged_files", json::array()));
   const json backup = reply->value("last_backup", json());
   if (backup.is_null()) {
     return Report::RecommendCheck(false, "last backup",
@@ -378,7 +390,7 @@ void CheckCluster(Report& report, const ClientOptions& options,
   }
   CheckDisabledKeys(*endpoints);
   CheckSignIn(report, *endpoints, *status);
-  CheckLastBackup(*endpoints);
+  CheckLastBackup(report, *endpoints);
   const ReleaseSummary releases = SummarizeReleases(*status);
   Report::RecommendCheck(releases.problem.empty(), "release " + releases.text, releases.problem);
   Report::RecommendCheck(!status->contains("deadline_warning"), "deadline",

@@ -31,9 +31,9 @@ A new person's first request, just after the fault, on five nodes of one host wi
 | Full | 0.02 s | 3.06 s | 0.07 s |
 | Hang in `fsync` | 0.04 s | 503 `busy` | 503 `busy` |
 
-The second case remains. A shorter timeout would count a slow disk as failed, and so deliver records whose entry is only in memory.
+The second case was fixed by the timeout of 1.2 s. At first that was rejected: a shorter timeout would count a slow disk as failed, and so deliver records whose entry is only in memory.
 
 **Limits.** An undelivered record of a gateway that was cut off between the check of its key and that write is not covered. Nor is a generation that the whole majority lost in an unnoticed rollback.
-If a clock has ever been ahead, a trial restore's deletion covers its predecessor's records up to that time when the two are merged.
+If a clock has ever been ahead, a trial restore's deletion covers its predecessor's records up to that time when the two are merged. See [the later fixes](bulk-deletion-after-hung-disks-and-fast-clocks.md).
 
 **Tests.** `conversation_deletion_test.cc`, and `test_bulk_deletion_covers_an_unstored_response`. That one and `EmptyIdErasesAnAbsentRecordAfterAllClocksWereSetBack` were expected failures.

@@ -356,6 +356,39 @@ TEST(ConversationDeletionTest, MarkerOfATrialRestoreKeepsLaterRecordsOfAnOpenGen
   EXPECT_THAT(original.ListHolders(later_id), IsEmpty());
 }
 
+// A clock of the trial was a day ahead, and its deletion follows `idle_time` of cluster time in
+// which the original was off. Returns true if the merged deletion keeps a later record.
+bool DoesTrialDeletionKeepLaterRecord(Duration idle_time) {
+  TestCluster original(3);
+  const std::string id = original.CreateClosedRecord(0, 2);
+  TestCluster trial(3);
+  trial.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    trial.EditStoreState(index, [&](wire::StoreState& state) {
+      state.mutable_voter()->mutable_configuration()->mutable_identity()->set_cluster_id(77);
+      state.set_latest_unix_ms(trial.unix_ms + 86'400'000);
+    });
+  }
+  RestartWithEntries(trial, original.GetNode(1).store->LoadSnapshot().catalog);
+  trial.RunFor(idle_time);
+  DeleteRecordsWithoutConversation(trial, 1);
+
+  original.RunFor(10s);
+  original.unix_ms = std::max(original.unix_ms, trial.unix_ms + 1000);
+  const std::string later_id = original.CreateClosedRecord(0, 2);
+  RestartWithEntries(original, ListConversationMarkers(trial));
+  EXPECT_THAT(original.ListHolders(id), IsEmpty());
+  return original.ListHolders(later_id).size() == 3;
+}
+
+TEST(ConversationDeletionTest, MarkerOfATrialRestoreKeepsLaterRecordsAfterAClockWasAhead) {
+  EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(0s));
+}
+
+TEST(ConversationDeletionTest, DISABLED_MarkerKeepsLaterRecordsOfAPredecessorThatWasOff) {
+  EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(30s)) << "the later record is erased";
+}
+
 TEST(ConversationDeletionTest, EmptyIdErasesAnAbsentRecordAfterACrashOfAllNodes) {
   TestCluster cluster(7);
   cluster.CreateClosedRecord(0, 2);
@@ -427,6 +460,29 @@ TEST(ConversationDeletionTest, GenerationStartsBeforeAMajorityOfHungDisksCountsA
   cluster.CreateRecord(0, 2);
   cluster.RunFor(1500ms);
   EXPECT_EQ(cluster.GetCommittedCount(0), 2);
+}
+
+TEST(ConversationDeletionTest, EmptyIdCoversAGenerationThatHungDisksHaveLost) {
+  for (const int rotation : {0, 3}) {
+    TestCluster cluster(7);
+    cluster.api_metadata = fmt::format(R"({{"first_readable_rotation":{}}})", rotation);
+    const DeleteCall call{.principal = "ann",
+                          .conversation = FormatScopedConversation({"", rotation})};
+    ASSERT_EQ(GetErrorCode(cluster.Call(0, call)), std::nullopt);
+    const std::vector<int> hung_nodes = {3, 4, 5, 6};
+    for (const int index : hung_nodes) cluster.GetNode(index).is_disk_stalled = true;
+    const std::string id = cluster.CreateRecord(0, 2);
+    cluster.RunFor(3s);
+    ASSERT_EQ(cluster.GetCommittedCount(0), 2);  // The earlier deletion does not cover it.
+    cluster.RestartOnly(hung_nodes);
+    for (const int index : hung_nodes) cluster.GetNode(index).is_disk_stalled = false;
+    cluster.RunFor(6s);
+    ASSERT_EQ(GetErrorCode(cluster.Call(3, call)), std::nullopt);
+    for (int index = 0; index < 3; ++index) cluster.Start(index);
+    cluster.RunFor(6s);
+    EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
+    EXPECT_THAT(cluster.ListHolders(cluster.CreateClosedRecord(0, 2)), SizeIs(3));
+  }
 }
 
 TEST(ConversationDeletionTest, HoldersRestoreALostGenerationEntry) {

@@ -3,7 +3,9 @@
 #include <fmt/compile.h>
 #include <xxhash.h>
 
+#include <array>
 #include <charconv>
+#include <vector>
 
 namespace seqsplit {
 namespace {
@@ -28,6 +30,28 @@ std::optional<std::pair<std::string, uint64_t>> ParseKey(std::string_view prefix
   uint64_t hash = 0;
   std::from_chars(key.data() + prefix.size(), key.data() + offset, hash, 16);
   return std::pair(key.substr(offset), hash);
+}
+
+// Returns the numbers at the start of `text`, which spaces separate.
+std::vector<uint64_t> ParseNumbers(std::string_view text) {
+  std::vector<uint64_t> numbers;
+  for (uint64_t number = 0; !text.empty();) {
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+    if (error != std::errc()) break;
+    numbers.push_back(number);
+    text.remove_prefix(std::min<size_t>(end - text.begin() + 1, text.size()));
+  }
+  return numbers;
+}
+
+// Returns the hashes of the markers that can cover a volatile generation, in the order of its flag.
+std::array<uint64_t, 4> ListVolatileMarkerHashes(uint64_t generation_id) {
+  const bool has_rotation = (generation_id & 0b1111) == EncodeRotation(0);
+  const uint64_t common_id = GetVolatileGenerationsId(0);
+  const uint64_t own_id = GetVolatileGenerationsId(
+      has_rotation ? static_cast<int>(generation_id >> kRotationShift) : 0);
+  return {common_id, common_id + kProgramConversationsHash, own_id,
+          own_id + kProgramConversationsHash};
 }
 
 // Releases up to 0.2.4 wrote one marker, with the generation ID 0, and ordered it by clocks. Its
@@ -74,10 +98,13 @@ std::optional<std::pair<std::string, uint64_t>> ParseGenerationKey(const std::st
 }
 
 MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker) {
-  MarkerOrigin origin;
-  const char* end = marker.value().data() + marker.value().size();
-  const char* separator = std::from_chars(marker.value().data(), end, origin.latest_unix_ms).ptr;
-  if (separator != end) std::from_chars(separator + 1, end, origin.history_id);
+  std::vector<uint64_t> numbers = ParseNumbers(marker.value());
+  if (numbers.size() < 2) numbers.resize(2);
+  MarkerOrigin origin{static_cast<int64_t>(numbers[0]), numbers[1]};
+  if (numbers.size() >= 6) {
+    origin.unix_ms = static_cast<int64_t>(numbers[4]);
+    origin.cluster_time_ms = static_cast<int64_t>(numbers[5]);
+  }
   return origin;
 }
 
@@ -118,15 +145,53 @@ bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMeta
       const wire::CatalogEntry* marker = find_marker(generation_id + scope);
       if (marker == nullptr) return false;
       const MarkerOrigin origin = ParseMarkerOrigin(*marker);
-      return origin.history_id == history_id || record.created_unix_ms() < origin.latest_unix_ms;
+      return origin.history_id == history_id ||
+             (record.created_unix_ms() < origin.latest_unix_ms &&
+              (record.created_unix_ms() < origin.unix_ms ||
+               record.created_cluster_time_ms() <= origin.cluster_time_ms));
     };
     return is_covered(record.generation_id()) || is_covered(history_id) ||
+           IsVolatileGenerationDeleted(find_entry, record.principal(), record.generation_id(),
+                                       scope) ||
            is_covered(ComputeClusterGenerationId(cluster_id, std::nullopt)) ||
            is_covered(ComputeClusterGenerationId(0, std::nullopt));  // Any earlier cluster.
   }
   const wire::CatalogEntry* legacy_marker = find_marker(scope);
   return find_marker(kLegacyGenerationId + scope) != nullptr ||
          (legacy_marker != nullptr && PrecedesLegacyMarker(record, *legacy_marker));
+}
+
+std::string FormatVolatileFlag(const EntryFinder& find_entry, const std::string& principal,
+                               uint64_t generation_id, const MarkerOrigin& origin) {
+  std::string value = fmt::format("{} {}", origin.latest_unix_ms, origin.history_id);
+  for (const uint64_t hash : ListVolatileMarkerHashes(generation_id)) {
+    const wire::CatalogEntry* marker =
+        find_entry(wire::CatalogEntry::DELETION, FormatConversationKey(principal, hash));
+    value += fmt::format(" {}", marker != nullptr ? marker->version() : 0);
+  }
+  return value;
+}
+
+// The gateway knew every confirmed deletion when it wrote the flag. The wall clock only keeps a
+// marker that a rollback had hidden from covering a later generation.
+bool IsVolatileGenerationDeleted(const EntryFinder& find_entry, const std::string& principal,
+                                 uint64_t generation_id, uint64_t scope) {
+  const auto find_marker = [&](uint64_t hash) {
+    return find_entry(wire::CatalogEntry::DELETION, FormatConversationKey(principal, hash));
+  };
+  const wire::CatalogEntry* flag = find_marker(GetVolatileFlagHash(generation_id));
+  if (flag == nullptr) return false;
+  const std::array hashes = ListVolatileMarkerHashes(generation_id);
+  const std::vector<uint64_t> numbers = ParseNumbers(flag->value());
+  if (numbers.size() != 2 + hashes.size()) return false;
+  for (size_t index = scope == 0 ? 0 : 1; index < hashes.size(); index += 2) {
+    const wire::CatalogEntry* marker = find_marker(hashes[index]);
+    if (marker == nullptr || std::cmp_less_equal(marker->version(), numbers[2 + index])) continue;
+    const MarkerOrigin origin = ParseMarkerOrigin(*marker);
+    if (origin.history_id == numbers[1] && std::cmp_less(numbers[0], origin.latest_unix_ms))
+      return true;
+  }
+  return false;
 }
 
 bool IsErased(const EntryFinder& find_entry, const wire::RecordMetadata& record) {

@@ -12,7 +12,11 @@
 // marks the implicit generations of each predecessor cluster, each earlier epoch, and the records
 // without a generation ID. No message orders two histories, such as a cluster and its trial
 // restore. So a marker covers the records of another cluster or epoch only up to its wall-clock
-// time.
+// time. Beyond that, it covers those that both cluster time and the latest time of any wall clock
+// precede, such as the restored records of a clock that was ahead.
+//
+// If a majority's disks do not store a GENERATION entry, their restarts can lose it. Its gateway
+// then flags the generation as volatile, and each deletion has a marker for all such generations.
 
 #include <cstdint>
 #include <functional>
@@ -36,8 +40,22 @@ inline constexpr uint64_t kLegacyGenerationId = 4;  // Of the records without a 
 // Its marker covers every record of a person. Only a merge writes one; see BuildMergedEntries.
 inline constexpr uint64_t kAllRecordsHash = 16;
 
+// Unless the first_readable_rotation of a generation's records is 0, all its 31 bits are the
+// highest of the generation's ID. The lowest 4 bits then differ from those of every other ID.
+inline constexpr int kRotationShift = 33;
+inline constexpr uint64_t kRotationMask = (~uint64_t{0} << kRotationShift) | 0b1111;
+
 // The results of these functions are stored, so the functions never change.
 constexpr uint64_t MakeGenerationId(uint64_t random_bits) { return (random_bits << 4) | 8; }
+constexpr uint64_t EncodeRotation(int first_readable_rotation) {
+  return (static_cast<uint64_t>(first_readable_rotation) << kRotationShift) | 0b1100;
+}
+// Its marker covers the volatile generations of that rotation, or with 0 those of any.
+constexpr uint64_t GetVolatileGenerationsId(int first_readable_rotation) {
+  return first_readable_rotation == 0 ? 32 : EncodeRotation(first_readable_rotation) - 8;
+}
+// The DELETION entry with this hash covers nothing by itself, and flags the generation as volatile.
+constexpr uint64_t GetVolatileFlagHash(uint64_t generation_id) { return generation_id - 8; }
 // Without `epoch`, the generation has the records of all the cluster's epochs.
 uint64_t ComputeClusterGenerationId(uint64_t cluster_id, std::optional<uint32_t> epoch);
 // Returns the key of the DELETION marker of a conversation or of a generation.
@@ -53,10 +71,13 @@ inline int64_t GetSettingVersionLimit(const wire::CatalogEntry& entry) {
   return entry.has_setting_version_limit() ? entry.setting_version_limit() : INT64_MAX;
 }
 
-// The first two numbers in the value of a generation's marker.
+// The numbers in the value of a generation's marker.
 struct MarkerOrigin {
   int64_t latest_unix_ms = 0;  // As in StoreState.
   uint64_t history_id = 0;     // ComputeClusterGenerationId of the writer's cluster and epoch.
+  // The writer's clocks. Releases up to 0.3.0 did not write them.
+  int64_t unix_ms = INT64_MAX;
+  int64_t cluster_time_ms = 0;
 };
 
 MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker);
@@ -66,6 +87,16 @@ MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker);
 void AppendSuccessor(uint64_t conversation_hash, wire::CatalogEntry& marker);
 // Returns the key of the successor's marker, or nothing if `entry` is no marker of a replaced blob.
 std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry);
+
+// Returns the value of a generation's volatile flag: the first two numbers of a MarkerOrigin, and
+// the versions of the markers for volatile generations that precede the flag.
+std::string FormatVolatileFlag(const EntryFinder& find_entry, const std::string& principal,
+                               uint64_t generation_id, const MarkerOrigin& origin);
+
+// True if the generation is volatile, and a later deletion covers its records of `scope`, which is
+// 0 or kProgramConversationsHash.
+bool IsVolatileGenerationDeleted(const EntryFinder& find_entry, const std::string& principal,
+                                 uint64_t generation_id, uint64_t scope);
 
 // True if the deletion of its conversation, or a bulk deletion, covers `record`.
 bool IsConversationDeleted(const EntryFinder& find_entry, const wire::RecordMetadata& record);

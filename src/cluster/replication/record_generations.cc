@@ -1,6 +1,7 @@
 #include "cluster/replication/record_generations.h"
 
 #include <algorithm>
+#include <array>
 
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/library_keys.h"
@@ -16,19 +17,13 @@ constexpr int64_t kMaxGenerationDurationMs = std::chrono::days(7) / std::chrono:
 // Shorter than the time after which a hung store counts as failed, and than a request waits.
 constexpr Duration kStorageTimeout = std::chrono::milliseconds(1200);
 
-// Unless the first_readable_rotation of a generation's records is 0, all its 31 bits are the
-// highest of the generation's ID. The lowest 4 bits then differ from those of every other ID.
-constexpr int kRotationShift = 33;
-constexpr uint64_t kRotationMask = (~uint64_t{0} << kRotationShift) | 0b1111;
-
-uint64_t EncodeRotation(int first_readable_rotation) {
-  return (static_cast<uint64_t>(first_readable_rotation) << kRotationShift) | 0b1100;
-}
-
 bool HasMarker(const Catalog& catalog, const std::string& principal, uint64_t generation_id) {
-  return catalog.IsDeleted(FormatConversationKey(principal, generation_id)) ||
-         catalog.IsDeleted(
-             FormatConversationKey(principal, generation_id + kProgramConversationsHash));
+  return std::ranges::any_of(
+      std::array<uint64_t, 2>{0, kProgramConversationsHash}, [&](uint64_t scope) {
+        return catalog.IsDeleted(FormatConversationKey(principal, generation_id + scope)) ||
+               IsVolatileGenerationDeleted(std::bind_front(&Catalog::Find, &catalog), principal,
+                                           generation_id, scope);
+      });
 }
 
 // An ID with a rotation has only 29 random bits, so one that the catalog knows is drawn again.
@@ -56,8 +51,9 @@ std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& conte
     std::erase_if(ids, [&](uint64_t id) {
       return (id & kRotationMask) != EncodeRotation(first_readable_rotation);
     });
-    return ids;
   }
+  ids.push_back(GetVolatileGenerationsId(first_readable_rotation));
+  if (first_readable_rotation > 0) return ids;
   ids.push_back(kLegacyGenerationId);
   const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
   for (uint32_t epoch = 0; epoch < identity.epoch(); ++epoch)
@@ -95,6 +91,18 @@ wire::CatalogEntry BuildConversationMarker(const ReplicationContext& context,
       fmt::format("{} {} {} {}", std::max(context.clock.GetLatestUnixMs(), context.core.unix_ms),
                   ComputeHistoryId(context), record.created_unix_ms(), record.retention_ms()));
   return marker;
+}
+
+// Returns the flag that the catalog has for `generation`, or else a new one.
+wire::CatalogEntry BuildVolatileFlag(const ReplicationContext& context,
+                                     const wire::CatalogEntry& generation) {
+  const auto [principal, id] = ParseGenerationKey(generation.key()).value_or(std::pair("", 0));
+  const std::string key = FormatConversationKey(principal, GetVolatileFlagHash(id));
+  if (const auto* flag = context.catalog.Find(wire::CatalogEntry::DELETION, key)) return *flag;
+  wire::CatalogEntry flag = BuildConversationMarker(context, principal, key, &generation);
+  flag.set_value(FormatVolatileFlag(std::bind_front(&Catalog::Find, &context.catalog), principal,
+                                    id, {context.core.unix_ms, ComputeHistoryId(context)}));
+  return flag;
 }
 
 // A response needs only two disks. A failed or hung store keeps the entry in memory until it
@@ -154,6 +162,8 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
       if (is_covered) return;
       wire::CatalogEntry new_marker =
           BuildConversationMarker(context, call.principal, key, generation);
+      *new_marker.mutable_value() +=
+          fmt::format(" {} {}", context.core.unix_ms, context.clock.GetTimeMs());
       if (id == ComputePreRestoreGenerationId())
         new_marker.set_setting_version_limit(FindRestoreVersion(context.catalog));
       markers.Add(std::move(new_marker));
@@ -223,11 +233,14 @@ void RecordGenerations::Poll() {
   }
   if (unconfirmed_entries_.empty()) return;
   wire::ReplicationMessage request;
+  round_goal_ = SelectRoundGoal(context_, wait_start_time_);
   for (const auto& [id, entry] : unconfirmed_entries_) {
     round_ids_.insert(id);
     *request.add_catalog_entries() = entry;
+    if (round_goal_ == QuorumRound::Goal::kMerged)
+      context_.catalog.MergeEntry(*request.add_catalog_entries() =
+                                      BuildVolatileFlag(context_, entry));
   }
-  round_goal_ = SelectRoundGoal(context_, wait_start_time_);
   request.mutable_quorum_request()->set_skips_sync(round_goal_ == QuorumRound::Goal::kMerged);
   round_.emplace(context_, sync_, round_goal_, std::move(request));
 }

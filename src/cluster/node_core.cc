@@ -272,7 +272,11 @@ struct NodeCore::Components {
 
   void ApplyWorkerRestrictions() {
     const WorkerRestrictions updated(
-        ListRestrictedScopes(std::bind_front(&Replication::ListRegistryEntries, &replication)));
+        ListRestrictedScopes(std::bind_front(&Replication::ListRegistryEntries, &replication)),
+        replication.HashRegistryEntries(std::string(kWorkerExclusionKeyPrefix)));
+    // No later deletion would find the contexts of the earlier scopes by their document.
+    if (updated.GetExclusionHash() != worker_restrictions.GetExclusionHash())
+      worker.EraseAllContexts();
     if (std::exchange(worker_restrictions, updated) != updated) relay.ApplyErasures({});
   }
 
@@ -386,6 +390,10 @@ KeyFingerprints NodeCore::ListUnrecordedKeys() const {
 
 const std::map<NodeId, std::string>& NodeCore::GetUnrecordedWorkerExclusions() const {
   return components_->relay.GetUnrecordedExclusions();
+}
+
+uint64_t NodeCore::GetWorkerExclusionHash() const {
+  return components_->worker_restrictions.GetExclusionHash();
 }
 
 const std::shared_ptr<const ClusterSettings>& NodeCore::GetSettings() const {

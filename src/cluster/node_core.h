@@ -84,6 +84,8 @@ class NodeCore {
 
   // See WorkerRelay.
   const std::map<NodeId, std::string>& GetUnrecordedWorkerExclusions() const;
+  // See WorkerRestrictions.
+  uint64_t GetWorkerExclusionHash() const;
 
   // Each change of the settings gives a new pointer, and assigns a new value to the planner.
   const std::shared_ptr<const ClusterSettings>& GetSettings() const;

@@ -31,7 +31,10 @@ struct PeerIdentities {
   // removed.
   std::set<NodeId> removed_nodes;
   // The members that held a lease when they rejected this node, and have not accepted it since.
+  // Also those at whose address a node has proved that a restore has replaced this cluster.
   std::set<NodeId> excluding_nodes;
+  // The members whose address has neither answered nor failed to since this node's start.
+  std::set<NodeId> undialled_nodes;
 };
 
 struct AdmittedPeer {

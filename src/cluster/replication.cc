@@ -1,5 +1,7 @@
 #include "cluster/replication.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -268,6 +270,7 @@ void Replication::SetPeerIdentities(PeerIdentities identities) {
     components_->lease.MarkRemoved();
     components_->UpdateLease();
   }
+  components_->lease.SetUndialledNodes(std::move(identities.undialled_nodes));
   if (components_->lease.SetExcludingNodes(identities.excluding_nodes)) components_->UpdateLease();
   components_->admission.SetIdentities(std::move(identities));
 }
@@ -326,6 +329,16 @@ void Replication::CloseCall(CallId call_id) {
 std::vector<std::pair<std::string, std::string>> Replication::ListRegistryEntries(
     const std::string& key_prefix) const {
   return components_->context.catalog.ListRegistry(key_prefix);
+}
+
+uint64_t Replication::HashRegistryEntries(const std::string& key_prefix) const {
+  uint64_t hash = 0;
+  for (const auto& [key, value] : ListRegistryEntries(key_prefix)) {
+    const std::string bytes =
+        components_->context.catalog.Find(wire::CatalogEntry::REGISTRY, key)->SerializeAsString();
+    hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
+  }
+  return hash;
 }
 
 uint64_t Replication::GetRegistryRevision() const {

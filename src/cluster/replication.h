@@ -66,6 +66,8 @@ class Replication : public RecordService {
   // Returns the registry as this node last learned it, with or without a lease.
   std::vector<std::pair<std::string, std::string>> ListRegistryEntries(
       const std::string& key_prefix) const;
+  // Returns a hash of those entries with their versions, or 0 if there are none.
+  uint64_t HashRegistryEntries(const std::string& key_prefix) const;
   // Increases with each change of the registry.
   uint64_t GetRegistryRevision() const;
 

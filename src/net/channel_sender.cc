@@ -144,6 +144,7 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
         spdlog::debug("connection to node {}: {}", peer_, failure.what());
       }
       if (connection_) connection_->Close();
+      has_ended_attempt_ = true;
     }
     DropQueue();
     if (std::exchange(is_connected_, false) && !is_stopped_) {

@@ -40,6 +40,8 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   // Returns the local IP address of the latest connection.
   const std::string& GetSourceHost() const { return source_host_; }
   bool IsConnected() const { return is_connected_; }
+  // True once the first attempt to connect has succeeded or failed.
+  bool HasFinishedFirstDial() const { return is_connected_ || has_ended_attempt_; }
   bool IsUnused() const { return !is_connected_ && !adopted_connection_ && queue_.empty(); }
 
   // Returns the bytes that the peer has acknowledged since the previous call.
@@ -79,6 +81,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   int64_t delivered_bytes_ = 0;
   bool is_enabled_ = false;
   bool is_connected_ = false;
+  bool has_ended_attempt_ = false;
   bool is_stopped_ = false;
   bool has_unreported_loss_ = false;
 };

@@ -150,6 +150,15 @@ class TlsTransport final : public Transport {
     for (const auto& sender : peer->second.senders) sender->SetMinRoundTripTime(time);
   }
 
+  std::set<std::string> ListUndialledPeers() const override {
+    std::set<std::string> nodes;
+    for (const auto& [node, peer] : peers_) {
+      if (!peer.GetSender(Channel::kControl).HasFinishedFirstDial() && !IsWorkerId(node))
+        nodes.insert(node);
+    }
+    return nodes;
+  }
+
   std::vector<std::string> ListConnectedPeers() const override {
     std::vector<std::string> nodes;
     for (const auto& [node, peer] : peers_) {

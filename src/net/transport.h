@@ -175,6 +175,8 @@ class Transport {
   // that their sockets' own minimum is outdated. An unknown `peer` is ignored.
   virtual void SetMinRoundTripTime(const std::string& peer, std::chrono::microseconds time) = 0;
 
+  // Returns the peers that have been added, and whose first dial has neither succeeded nor failed.
+  virtual std::set<std::string> ListUndialledPeers() const = 0;
   // These two, like ListSourceHosts, omit worker nodes.
   virtual std::vector<std::string> ListConnectedPeers() const = 0;
   virtual std::map<std::string, PeerProof> ListPeerProofs() const = 0;

@@ -90,6 +90,10 @@ void CoreDriver::ApplyInput(CoreInput input) {
 }
 
 void CoreDriver::ApplyTick() {
+  if (!undialled_nodes_.empty() &&
+      undialled_nodes_ != dependencies_.network.GetTransport().ListUndialledPeers()) {
+    ReportPeerIdentities();
+  }
   ApplyInput(Tick{});
   const Instant now = ReadBootClock();
   if (core_.HasLease()) last_lease_time_ = now;
@@ -152,6 +156,8 @@ void CoreDriver::ReportPeerIdentities() {
   PeerIdentities identities = BuildPeerIdentities(
       dependencies_.network.GetTransport().ListPeerProofs(), dependencies_.state_file.GetState());
   identities.excluding_nodes = excluding_nodes_;
+  identities.undialled_nodes = undialled_nodes_ =
+      dependencies_.network.GetTransport().ListUndialledPeers();
   ApplyPeerInput(std::move(identities));
 }
 
@@ -170,6 +176,8 @@ void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
       return;
     case PeerEvent::kSuccessorProved:
       has_successor_ = true;
+      // The exit follows later, and no request may be answered until then.
+      if (excluding_nodes_.insert(peer).second) ReportPeerIdentities();
       return dependencies_.state_file.UpdateState(
           [](wire::NodeState& state) { state.set_has_successor(true); });
     case PeerEvent::kSuccessorClaimed:

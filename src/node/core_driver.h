@@ -67,6 +67,7 @@ class CoreDriver {
   uint64_t registry_revision_ = 0;
   PeerTrust trust_;                   // The transport's.
   std::set<NodeId> excluding_nodes_;  // As in PeerIdentities.
+  std::set<NodeId> undialled_nodes_;  // As last reported in PeerIdentities.
   Instant last_commit_capable_time_;
   Instant last_lease_time_;  // Or that of the start.
   bool has_successor_ = false;

@@ -294,7 +294,8 @@ class RunningNode final : public Node {
     const NodeView& self = GetSelf();
     ContextPrefetcher::NodeState state{
         .is_idle = self.AcceptsTasks() && self.generating_session_count == 0 && !is_in_prefill_,
-        .is_draining = self.is_draining};
+        .is_draining = self.is_draining,
+        .worker_exclusion_hash = driver_->GetCore().GetWorkerExclusionHash()};
     for (const auto& [node, member] : driver_->GetView().nodes) {
       if (member.stores_records && driver_->GetCore().HasLease())
         state.storage_nodes.push_back(node);

@@ -63,7 +63,7 @@ Result<bool> ContextPrefetcher::UpdateContexts(const std::stop_token& stop_token
     SEQSPLIT_ASSIGN_OR_RETURN(share_, ListDocuments(*state));
   }
   const auto& [storage_nodes, documents, is_complete] = share_;
-  SEQSPLIT_ASSIGN_OR_RETURN(const ChatOptions options, UpdatePromptVersion());
+  SEQSPLIT_ASSIGN_OR_RETURN(const ChatOptions options, UpdatePromptVersion(*state));
 
   const double max_bytes_per_token =
       CostModel(dependencies_.model.config.shape, {}).GetRowBytesPerToken();
@@ -132,7 +132,7 @@ Result<ContextPrefetcher::Share> ContextPrefetcher::ListDocuments(const NodeStat
   return Share{state.storage_nodes, std::move(documents), is_complete};
 }
 
-Result<ChatOptions> ContextPrefetcher::UpdatePromptVersion() {
+Result<ChatOptions> ContextPrefetcher::UpdatePromptVersion(const NodeState& state) {
   const std::shared_ptr<const ClusterSettings> settings = dependencies_.service.GetSettings();
   const std::time_t now = std::time(nullptr);
   SEQSPLIT_ASSIGN_OR_RETURN(const auto offset, GetUtcOffset(settings->time_zone, now));
@@ -148,6 +148,7 @@ Result<ChatOptions> ContextPrefetcher::UpdatePromptVersion() {
                           settings->accuracy_floor));
   for (const CalibratedSettings& step : settings->calibration.compression_steps)
     hash.Update(ComputePlanId({.compression = step.compression}));
+  if (state.worker_exclusion_hash != 0) hash.Update(std::to_string(state.worker_exclusion_hash));
   const std::string version = EncodeHex(hash.Finish().substr(0, kPromptVersionBytes));
   if (std::exchange(prompt_version_, version) != version) attempts_.clear();
   return options;

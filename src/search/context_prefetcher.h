@@ -31,6 +31,7 @@ class ContextPrefetcher {
     std::vector<std::string> storage_nodes;  // Reachable or not. Empty until the node has a lease.
     bool is_idle = false;
     bool is_draining = false;
+    uint64_t worker_exclusion_hash = 0;  // It is part of the cache scopes.
   };
 
   // Of this node's share of the documents.
@@ -70,7 +71,7 @@ class ContextPrefetcher {
   Result<bool> UpdateContexts(const std::stop_token& stop_token);
   Result<Share> ListDocuments(const NodeState& state);
   // Returns the options that a request has now, and sets `prompt_version_`.
-  Result<ChatOptions> UpdatePromptVersion();
+  Result<ChatOptions> UpdatePromptVersion(const NodeState& state);
   int64_t ComputeLimitBytes(const StoredContextsListed& listed) const;
   Status PrefillDocument(const FileInfo& file, const std::string& key, const ChatOptions& options,
                          const std::stop_token& stop_token);

@@ -37,6 +37,8 @@ struct Office {
     CallHistory history;
     std::optional<Duration> first_token_delay;
     bool is_completed = false;
+    std::string response_id;
+    int cached_token_count = 0;
   };
 
   explicit Office(int worker_count) : cluster(environment, BuildProfile(worker_count)) {
@@ -49,6 +51,7 @@ struct Office {
     call.header.set_principal(principal);
     for (int position = 0; position < 1600; ++position)
       call.header.add_prompt_tokens(environment.DrawInteger(1, 999));
+    edit_call(call);
     wire::SamplingSettings& sampling = *call.header.mutable_sampling();
     sampling.set_top_p(1);
     sampling.set_min_tokens(answer_token_count);
@@ -60,6 +63,10 @@ struct Office {
       if (checks_tokens) checker.CheckEvent(request.history, *event);
       if (std::holds_alternative<TokensCommitted>(*event) && !request.first_token_delay)
         request.first_token_delay = environment.GetTime() - request.history.start_time;
+      if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
+        request.response_id = opened->header->response_id();
+        request.cached_token_count = opened->header->cached_token_count();
+      }
       request.is_completed = std::holds_alternative<StreamEnded>(*event);
     });
     return request;
@@ -98,6 +105,7 @@ struct Office {
   HistoryChecker checker{environment, cluster};
   std::list<Request> requests;
   bool checks_tokens = true;
+  std::function<void(GenerateCall&)> edit_call = [](GenerateCall&) {};
 };
 
 TEST(WorkerNodeTest, WorkersShortenThePrefillAndPassTheirAudits) {
@@ -131,6 +139,53 @@ TEST(WorkerNodeTest, WorkerWithWrongResultsIsExcludedAndItsSpansAreErased) {
   }
   office.checks_tokens = true;
   office.RunRequest("ada");
+}
+
+TEST(WorkerNodeTest, NoRequestReusesAContextFromBeforeAnExclusionOrAReadmission) {
+  Office office(2);
+  office.edit_call = [](GenerateCall& call) {
+    std::ranges::fill(*call.header.mutable_prompt_tokens(), 7);
+  };
+  office.RunRequest("ada");
+  // The nodes know nothing of this worker, as after its sleep or their restart.
+  for (const char* cause : {"a mismatch", "", "another mismatch", ""}) {
+    ASSERT_GT(office.RunRequest("ada").cached_token_count, 0);
+    office.RunCall(WriteRegistryCall{std::string(kWorkerExclusionKeyPrefix) + "old@1", cause});
+    for (int node = 0; node < kStorageNodeCount; ++node)
+      EXPECT_EQ(office.cluster.GetNode(node).core->CountCacheBytes(), 0);
+    EXPECT_EQ(office.RunRequest("ada").cached_token_count, 0);
+  }
+  EXPECT_EQ(office.RunRequest("bob").cached_token_count, 0);
+}
+
+TEST(WorkerNodeTest, FirstJobIsAuditedAlthoughItsUnstoredRecordIsDeletedAtOnce) {
+  for (int faulty_index = 0; faulty_index < 3; ++faulty_index) {
+    Office office(3);
+    office.checks_tokens = false;
+    office.edit_call = [](GenerateCall& call) { call.header.set_is_temporary(true); };
+    office.cluster.GetWorkers()[faulty_index].CorruptResults();
+    const Office::Request& request = office.StartRequest("ada", /*answer_token_count=*/1);
+    for (int step = 0; step < 1000 && !request.is_completed; ++step)
+      office.environment.RunFor(10ms);
+    office.RunCall(DeleteCall{request.response_id, "ada"});
+    office.environment.RunFor(20s);
+    EXPECT_FALSE(office.cluster.GetNode(0).core->GetComputeView().IsReachable(
+        office.cluster.GetWorkers()[faulty_index].GetId()));
+    EXPECT_EQ(office.CountUsableWorkers(0), 2);
+    for (int node = 0; node < kStorageNodeCount; ++node)
+      EXPECT_EQ(office.cluster.GetNode(node).core->CountCacheBytes(), 0);
+  }
+}
+
+TEST(WorkerNodeTest, ParentThatRunsNoFlexWorkAudits) {
+  Office office(3);
+  office.checks_tokens = false;
+  for (int node = 0; node < kStorageNodeCount; ++node)
+    office.cluster.StartCall(node, PauseFlexCall{}, [](const auto&) {});
+  office.cluster.GetWorkers()[1].CorruptResults();
+  office.RunRequest("ada");
+  office.environment.RunFor(30s);
+  EXPECT_EQ(office.CountUsableWorkers(0), 2);
 }
 
 TEST(WorkerNodeTest, RestrictedPersonGetsNoWorkerAfterACrashEither) {

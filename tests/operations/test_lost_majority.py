@@ -1,9 +1,12 @@
 """A restore from the survivors' directories replaces a lost majority, whose nodes then stop."""
 
+import contextlib
 import json
 import signal
+import threading
 import time
 
+import pytest
 from backups.restore_support import get_key_state, list_record_ids
 from local_cluster import run_seqsplit, wait_until
 from machine import parse_join_arguments
@@ -49,7 +52,10 @@ def test_lost_majority_stops_for_good_on_contact_and_can_be_merged(start_cluster
         assert "a restore has replaced its cluster" in result.stderr
 
 
-def test_majority_that_returns_after_a_revocation_stops(start_cluster, create_machine):
+@pytest.mark.parametrize("is_successor_slow", [False, True])
+def test_returning_majority_accepts_no_key_that_its_successor_revoked(
+    start_cluster, create_machine, is_successor_slow
+):
     cluster = start_cluster()
     *lost_nodes, survivor = cluster.nodes
     key = create_key(survivor)
@@ -59,8 +65,27 @@ def test_majority_that_returns_after_a_revocation_stops(start_cluster, create_ma
     successor = create_machine("successor")
     start_successor(successor, survivor, replaced_node=survivor)
     run_seqsplit("keys", "revoke", key["id"], *successor.config)
+    if is_successor_slow:
+        successor.processes[0].send_signal(signal.SIGSTOP)
+    start_time = time.monotonic()
     processes = [cluster.start_node(node, wait_until_ready=False) for node in lost_nodes]
-    assert [process.wait(12) for process in processes] == [1, 1]
+    # The first dials last 3 s. A member that refuses the connection is awaited for only 1 s.
+    resumption = threading.Timer(
+        start_time + 2.2 - time.monotonic(), successor.processes[0].send_signal, [signal.SIGCONT]
+    )
+    resumption.start()
+
+    def have_all_exited():
+        for node in lost_nodes:
+            with (
+                contextlib.suppress(OSError),
+                node.open_url("/v1/me", api_key=key["api_key"]) as response,
+            ):
+                assert response.status != 200
+        return all(process.poll() == 1 for process in processes)
+
+    wait_until(have_all_exited)
+    resumption.join()
     assert key["id"] not in run_seqsplit("keys", "list", *successor.config).stdout
 
 

@@ -12,6 +12,8 @@ namespace {
 
 // The time that the remaining storage nodes get to connect after a quorum has.
 constexpr Duration kConnectionGracePeriod = std::chrono::seconds(1);
+// A dial ends within 3.7 s, but the resolution of a host name has no timeout of its own.
+constexpr Duration kFirstDialTimeout = std::chrono::seconds(4);
 // A node that misses the upgrade contributes no settings, and nodes load their model at different
 // speeds.
 constexpr Duration kUpgradeGracePeriod = std::chrono::seconds(5);
@@ -73,8 +75,9 @@ bool CatalogLease::HasPassedVerification() {
         (context_.storage_set.AwaitsUpgrade() ? kUpgradeGracePeriod : kConnectionGracePeriod);
   }
   return std::ranges::all_of(context_.storage_set.GetMembers(), [&](const NodeId& node) {
+    const Duration dial_time = undialled_nodes_.contains(node) ? kFirstDialTimeout : Duration(0);
     return checked.contains(node) ||
-           (context_.core.now >= grace_end_time_ && !context_.view.IsReachable(node));
+           (context_.core.now >= *grace_end_time_ + dial_time && !context_.view.IsReachable(node));
   });
 }
 

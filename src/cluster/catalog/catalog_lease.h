@@ -35,6 +35,10 @@ class CatalogLease {
     return std::exchange(excluding_nodes_, nodes) != nodes;
   }
 
+  // A store votes only once these nodes have been dialled. The node at one's address can know of a
+  // rollback of this store, or of a restore that has replaced this cluster.
+  void SetUndialledNodes(std::set<NodeId> nodes) { undialled_nodes_ = std::move(nodes); }
+
   bool IsHeld() const { return context_.core.now < end_time_; }
   // True if the lease rests on exchanges that started at `time` or later.
   bool IsRenewedSince(Instant time) const {
@@ -69,6 +73,7 @@ class CatalogLease {
   std::optional<Instant> warning_time_;
   bool is_removed_ = false;
   std::set<NodeId> excluding_nodes_;
+  std::set<NodeId> undialled_nodes_;
   uint64_t excluded_slot_ = 0;  // At the start of the exclusion. The store votes in a later one.
   NodeId prevailing_node_;
   Instant suspension_end_time_ = Instant::min();

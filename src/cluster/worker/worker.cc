@@ -179,7 +179,9 @@ void Worker::MaintainStandbys() {
     // An answer of one token never decodes.
     if (!job.HasSession() || job.CountTokens() + job.CountRemainingTokens() <= 1) continue;
     // Nobody waits for a flex answer, so a rare rebuild costs less than a copy of each.
-    if (job.GetWorkClass() == wire::WORK_CLASS_FLEX) continue;
+    if (job.GetWorkClass() == wire::WORK_CLASS_FLEX ||
+        job.GetResponseId().starts_with(kAuditIdPrefix))
+      continue;
     const SessionSpans& session = job.GetSession();
     sessions.push_back({.standbys = &job.GetStandbys(),
                         .memory_bytes = session.CountCopyBytes(),

@@ -17,6 +17,9 @@
 
 namespace seqsplit {
 
+// Starts the response ID of a job that repeats a worker node's job; see WorkerAudit.
+inline constexpr std::string_view kAuditIdPrefix = "audit_";
+
 // Grants this node's CPU and memory to jobs, runs them, and holds the spans that they leave.
 class Worker {
  public:
@@ -36,6 +39,8 @@ class Worker {
   // Stops the jobs of deleted records and purged principals. Erases their spans, and those of the
   // documents of `new_erasures`, unless another document has all their tokens.
   void ApplyErasures(std::span<const wire::ContextErasure> new_erasures);
+  // Erases all spans and span files, as soon as no job uses them.
+  void EraseAllContexts();
   // See SpanCache::ExpireUnstoredOwners. A response with a job on this node counts as active too.
   void ExpireUnstoredContexts(const std::function<bool(const std::string& response_id)>& is_active);
   // Erases the files that the previous process left although its catalog had their deletion, their

@@ -18,6 +18,12 @@ void Worker::ApplyErasures(std::span<const wire::ContextErasure> new_erasures) {
   files_.EraseUses(is_erased);
 }
 
+void Worker::EraseAllContexts() {
+  const auto is_erased = [](const auto&) { return true; };
+  cache_.EraseOwners(is_erased);
+  files_.EraseUses(is_erased);
+}
+
 void Worker::ExpireUnstoredContexts(const std::function<bool(const std::string&)>& is_active) {
   cache_.ExpireUnstoredOwners([&](const std::string& response_id) {
     return is_active(response_id) || std::ranges::any_of(jobs_, [&](const auto& entry) {

@@ -12,24 +12,45 @@ namespace {
 constexpr int kSamplingDivisor = 32;
 constexpr int kAuditedTokenCount = 8;
 constexpr size_t kMaxSampleCount = 8;
-// The repetition yields to every request, and its inputs can have been evicted.
-constexpr Duration kRepetitionTimeout = std::chrono::seconds(30);
+// A flex repetition is promoted after this long without a completed layer.
+constexpr Duration kPromotionDelay = std::chrono::seconds(2);
+// Promoted repetitions run for at most one part in this many of the time.
+constexpr int kPromotedShareDivisor = 4;
+// A promoted repetition without progress lacks an input or the memory.
+constexpr Duration kRepetitionTimeout = std::chrono::seconds(10);
+constexpr Duration kAttemptInterval = std::chrono::seconds(1);
+constexpr Duration kRenewalTimeout = std::chrono::seconds(5);
+// From the end of the job. It bounds how long this node has a prompt with `store: false`.
+constexpr Duration kUnstoredSampleLifetime = std::chrono::seconds(60);
+
+uint64_t HashToken(const wire::Token& token) { return token.logits_hash() ^ token.token_id(); }
+
+// The erasure of a file or a matter has its context tag in place of a response ID.
+bool IsOfUnstoredRecord(const wire::ContextErasure& erasure) {
+  return erasure.stored_document_key().empty() && erasure.response_id().starts_with("resp_");
+}
 
 }  // namespace
 
 void WorkerAudit::ObserveAssignment(const NodeId& worker, const wire::JobAssignment& assignment,
                                     bool has_passed_audit) {
-  if (samples_.size() >= kMaxSampleCount ||
-      std::ranges::count(samples_, worker, &Sample::worker) > 0 ||
-      !assignment.known_tokens().empty() ||
-      (has_passed_audit && random_() % kSamplingDivisor != 0)) {
+  const bool is_overdue = overdue_workers_.contains(worker);
+  if (std::ranges::count(samples_, worker, &Sample::worker) > 0 ||
+      (has_passed_audit && !is_overdue && random_() % kSamplingDivisor != 0)) {
     return;
   }
-  Sample& sample =
-      samples_.emplace_back(Sample{.worker = worker,
-                                   .assignment = assignment,
-                                   .block_keys = BlockKeyChain(assignment.header()).GetKeys(),
-                                   .progress_time = context_.GetTime()});
+  overdue_workers_.insert(worker);
+  if (samples_.size() >= kMaxSampleCount) return;
+  BlockKeyChain block_keys(assignment.header());
+  for (const wire::Token& token : assignment.known_tokens())
+    block_keys.AppendToken(token.token_id());
+  Sample& sample = samples_.emplace_back(
+      Sample{.worker = worker,
+             .assignment = assignment,
+             .block_keys = block_keys.GetKeys(),
+             .token_limit = assignment.known_tokens_size() + kAuditedTokenCount,
+             .starts_with_job = assignment.header().is_temporary() || is_overdue,
+             .renewal_time = context_.GetTime()});
   const Plan plan = DecodePlan(assignment.header().plan());
   for (const wire::PlacedTask& task : assignment.tasks()) {
     for (const ContextSpan& span : ListProducibleContext(plan, DecodeRange(task.range())))
@@ -40,126 +61,207 @@ void WorkerAudit::ObserveAssignment(const NodeId& worker, const wire::JobAssignm
 void WorkerAudit::ObserveMessage(const NodeId& worker, const wire::SessionMessage& message,
                                  bool is_from_worker) {
   const auto sample = std::ranges::find(samples_, worker, &Sample::worker);
-  if (sample == samples_.end() || sample->is_released) return;
+  if (sample == samples_.end() || sample->job_end_time) return;
   const uint64_t job_id = sample->assignment.job_id();
   const wire::SpanChunk& chunk = message.span_chunk();
   if (message.lease_renewal().job_id() == job_id) {
-    sample->progress_time = context_.GetTime();
+    sample->renewal_time = context_.GetTime();
   } else if (message.job_release().job_id() == job_id) {
-    sample->is_released = true;
-    if (sample->hashes.empty()) samples_.erase(sample);
+    sample->job_end_time = context_.GetTime();
   } else if (message.token_delivery().job_id() == job_id) {
     for (const wire::Token& token : message.token_delivery().tokens()) {
-      if (token.index() < kAuditedTokenCount)
-        sample->hashes.try_emplace({"", token.index()}, token.logits_hash() ^ token.token_id());
+      if (token.index() < sample->token_limit)
+        AddResult(*sample, sample->worker_hashes, {"", token.index()}, HashToken(token));
     }
   } else if (is_from_worker && sample->output_names.contains(chunk.name()) &&
              chunk.layer() < context_.GetModel().layer_count) {
     // The receiver of a chunk drops it unless it has this checksum.
-    sample->hashes.try_emplace({chunk.name(), chunk.layer()}, chunk.checksum());
+    AddResult(*sample, sample->worker_hashes, {chunk.name(), chunk.layer()}, chunk.checksum());
   }
+}
+
+void WorkerAudit::AddResult(Sample& sample, std::map<ResultKey, uint64_t>& hashes,
+                            const ResultKey& key, uint64_t hash) {
+  if (!hashes.try_emplace(key, hash).second || !sample.mismatch.empty() ||
+      !sample.worker_hashes.contains(key) || !sample.own_hashes.contains(key)) {
+    return;
+  }
+  if (sample.worker_hashes.at(key) == sample.own_hashes.at(key)) {
+    ++sample.match_count;
+    return;
+  }
+  const auto& [name, index] = key;
+  sample.mismatch = fmt::format("{} {} of response {} differs from the result of node {}",
+                                name.empty() ? "token" : "layer", index,
+                                sample.assignment.header().response_id(), context_.view.self);
 }
 
 void WorkerAudit::ApplyErasures(std::span<const wire::ContextErasure> erasures) {
-  const ErasureIndex index(erasures);
-  const auto is_erased = [&](const Sample& sample) {
+  if (samples_.empty()) return;
+  std::vector<wire::ContextErasure> requested_erasures;
+  std::ranges::remove_copy_if(erasures, std::back_inserter(requested_erasures), IsOfUnstoredRecord);
+  const ErasureIndex index(requested_erasures);
+  for (Sample& sample : samples_) {
     const wire::SpanOwner owner = BuildSpanOrigin(sample.assignment.header(), {}).BuildOwner();
-    return context_.is_deleted(owner.response_id(), owner.principal()) ||
-           index.FindLatestTime(owner).has_value();
-  };
-  std::erase_if(samples_, is_erased);
-  if (repetition_ && is_erased(*repetition_)) EndRepetition();
+    sample.is_dropped |=
+        context_.is_deleted(owner.is_unstored() ? "" : owner.response_id(), owner.principal()) ||
+        index.FindLatestTime(owner).has_value();
+  }
 }
 
-void WorkerAudit::StartRepetition() {
-  const auto released = std::ranges::find_if(samples_, &Sample::is_released);
-  if (released == samples_.end() || context_.GetSelf().is_draining) return;
-  repetition_ = std::move(*released);
-  samples_.erase(released);
-  wire::JobAssignment& assignment = repetition_->assignment;
+void WorkerAudit::HandleExecutorEvent(const ExecutorEvent& event) {
+  for (Sample& sample : samples_) {
+    const auto is_audited = [&](const auto* task_event) {
+      return task_event != nullptr && sample.task_ids.contains(task_event->task_id);
+    };
+    if (const auto* chunk = std::get_if<ChunkProduced>(&event); is_audited(chunk)) {
+      AddResult(sample, sample.own_hashes, {sample.NameSpan(chunk->span), chunk->layer},
+                ComputeChecksum(*chunk->bytes));
+    } else if (const auto* produced = std::get_if<TokenProduced>(&event); is_audited(produced)) {
+      AddResult(sample, sample.own_hashes, {"", produced->token.index()},
+                HashToken(produced->token));
+    } else if (const auto* end = std::get_if<TaskEnded>(&event); is_audited(end)) {
+      sample.task_ids.erase(end->task_id);
+      sample.is_repeated = sample.task_ids.empty();
+    } else if (!is_audited(std::get_if<LayerCompleted>(&event))) {
+      continue;
+    }
+    sample.progress_time = context_.GetTime();
+  }
+}
+
+std::vector<WorkerAudit::Outcome> WorkerAudit::HandleTick() {
+  const Instant now = context_.GetTime();
+  const bool is_renewal_due = !samples_.empty() && lease_.RenewIfDue(/*reports_progress=*/false);
+  std::vector<Outcome> outcomes;
+  for (auto next = samples_.begin(); next != samples_.end();) {
+    const auto position = next++;
+    Sample& sample = *position;
+    // The job's gateway or its worker is lost.
+    if (!sample.job_end_time && now - sample.renewal_time > kRenewalTimeout)
+      sample.job_end_time = now;
+    if (!HasEnded(sample)) {
+      AdvanceRepetition(sample);
+      if (!is_renewal_due || sample.job_id == 0) continue;
+      wire::SessionMessage message;
+      message.mutable_lease_renewal()->set_job_id(sample.job_id);
+      local_worker_.HandleMessage(context_.view.self, message, nullptr);
+      continue;
+    }
+    if (!sample.mismatch.empty() || (sample.is_repeated && sample.match_count > 0)) {
+      outcomes.push_back({sample.worker, sample.mismatch});
+      overdue_workers_.erase(sample.worker);
+    }
+    ReleaseRepetition(sample);
+    samples_.erase(position);
+  }
+  std::erase_if(overdue_workers_,
+                [&](const NodeId& worker) { return !context_.view.nodes.contains(worker); });
+  return outcomes;
+}
+
+bool WorkerAudit::HasEnded(const Sample& sample) const {
+  if (sample.is_dropped || !sample.mismatch.empty() || context_.GetSelf().is_draining) return true;
+  if (sample.is_repeated && sample.worker_hashes.contains({"", sample.token_limit - 1}))
+    return true;
+  if (!sample.job_end_time) return false;
+  const Instant now = context_.GetTime();
+  return sample.is_repeated || sample.worker_hashes.empty() ||
+         (sample.promotion_time && now - sample.progress_time > kRepetitionTimeout) ||
+         (sample.assignment.header().is_temporary() &&
+          now - *sample.job_end_time > kUnstoredSampleLifetime);
+}
+
+void WorkerAudit::AdvanceRepetition(Sample& sample) {
+  const Instant now = context_.GetTime();
+  if (sample.is_repeated) return ReleaseRepetition(sample);
+  if (sample.audit_id.empty()) {
+    const auto is_being_repeated = [](const Sample& other) {
+      return !other.audit_id.empty() && !other.is_repeated;
+    };
+    if (!sample.starts_with_job &&
+        (!sample.job_end_time || std::ranges::any_of(samples_, is_being_repeated))) {
+      return;
+    }
+    sample.audit_id = fmt::format("{}{}", kAuditIdPrefix, context_.CreateId());
+    sample.progress_time = sample.next_attempt_time = now;
+  }
+  const bool is_promoted = !sample.promotion_time && sample.job_end_time &&
+                           now - sample.progress_time > kPromotionDelay && CanPromoteRepetition();
+  if (is_promoted) sample.promotion_time = sample.progress_time = now;
+  if (is_promoted || (sample.job_id == 0 && now >= sample.next_attempt_time))
+    StartRepetition(sample);
+}
+
+bool WorkerAudit::CanPromoteRepetition() const {
+  return context_.GetTime() >= next_promotion_time_ &&
+         std::ranges::none_of(samples_,
+                              [](const Sample& other) { return other.promotion_time.has_value(); });
+}
+
+// Under its own response ID, no recovery adopts the job, and the end of the record does not stop
+// it.
+wire::JobAssignment WorkerAudit::BuildRepetition(const Sample& sample) {
+  wire::JobAssignment assignment = sample.assignment;
   assignment.set_job_id(context_.CreateId());
-  assignment.set_work_class(wire::WORK_CLASS_FLEX);
   assignment.clear_deadline_us();
-  assignment.clear_admission_order();
-  wire::SamplingSettings& sampling = *assignment.mutable_header()->mutable_sampling();
-  sampling.set_max_tokens(std::min(sampling.max_tokens(), kAuditedTokenCount));
-  sampling.set_min_tokens(std::min(sampling.min_tokens(), kAuditedTokenCount));
+  assignment.clear_adopts_job();
+  assignment.set_is_balancing(true);  // With known tokens, it would get the memory of a recovery.
+  if (!sample.promotion_time) {
+    assignment.set_work_class(wire::WORK_CLASS_FLEX);
+    assignment.clear_admission_order();
+  } else if (assignment.work_class() <= wire::WORK_CLASS_DEADLINE) {
+    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
+    assignment.set_admission_order(context_.CreateAdmissionOrder());
+  } else {
+    assignment.set_work_class(wire::WORK_CLASS_LONG_DEADLINE);
+  }
+  wire::ResponseHeader& header = *assignment.mutable_header();
+  // With the job's principal, the repetition would replace the job as the owner of its spans.
+  BlockKeyChain(header).CopyToAssignment(assignment);
+  header.set_principal(sample.audit_id);
+  header.set_response_id(sample.audit_id);
+  header.set_is_temporary(true);
+  header.clear_context_tags();
+  wire::SamplingSettings& sampling = *header.mutable_sampling();
+  sampling.set_max_tokens(std::min(sampling.max_tokens(), sample.token_limit));
+  sampling.set_min_tokens(std::min(sampling.min_tokens(), sample.token_limit));
+  return assignment;
+}
+
+void WorkerAudit::StartRepetition(Sample& sample) {
+  sample.next_attempt_time = context_.GetTime() + kAttemptInterval;
   wire::SessionMessage message;
-  *message.mutable_job_assignment() = assignment;
+  *message.mutable_job_assignment() = BuildRepetition(sample);
+  const uint64_t job_id = message.job_assignment().job_id();
   const std::vector<ExecutorCommand>& commands = context_.core.outbox.executor_commands;
   size_t index = commands.size();
   local_worker_.HandleMessage(context_.view.self, message, nullptr);
+  sample.task_ids.clear();
   for (; index < commands.size(); ++index) {
     if (const auto* start = std::get_if<StartTask>(&commands[index]))
-      repetition_->task_ids.insert(start->task_id);
+      sample.task_ids.insert(start->task_id);
   }
-  repetition_->progress_time = context_.GetTime();
-  if (repetition_->task_ids.empty())
-    repetition_.reset();  // This node lacks the memory or an input.
-}
-
-std::optional<WorkerAudit::Outcome> WorkerAudit::HandleExecutorEvent(const ExecutorEvent& event) {
-  if (!repetition_) return std::nullopt;
-  const auto is_audited = [&](const auto* task_event) {
-    return task_event != nullptr && repetition_->task_ids.contains(task_event->task_id);
-  };
-  const auto differs = [&](const ResultKey& key, uint64_t hash) {
-    const auto found = repetition_->hashes.find(key);
-    if (found == repetition_->hashes.end()) return false;
-    if (found->second == hash) ++repetition_->match_count;
-    return found->second != hash;
-  };
-  std::string mismatch;
-  if (const auto* chunk = std::get_if<ChunkProduced>(&event); is_audited(chunk)) {
-    if (!differs({repetition_->NameSpan(chunk->span), chunk->layer},
-                 ComputeChecksum(*chunk->bytes)))
-      return std::nullopt;
-    mismatch = fmt::format("layer {} of positions [{}, {})", chunk->layer, chunk->span.range.begin,
-                           chunk->span.range.end);
-  } else if (const auto* produced = std::get_if<TokenProduced>(&event); is_audited(produced)) {
-    const wire::Token& token = produced->token;
-    if (!differs({"", token.index()}, token.logits_hash() ^ token.token_id())) return std::nullopt;
-    mismatch = fmt::format("token {}", token.index());
-  } else if (const auto* end = std::get_if<TaskEnded>(&event); is_audited(end)) {
-    repetition_->task_ids.erase(end->task_id);
-    if (!repetition_->task_ids.empty()) return std::nullopt;
-  } else {
-    if (is_audited(std::get_if<LayerCompleted>(&event)))
-      repetition_->progress_time = context_.GetTime();
-    return std::nullopt;
-  }
-  std::optional<Outcome> outcome;
-  if (!mismatch.empty()) {
-    outcome = {repetition_->worker,
-               fmt::format("{} of response {} differs from the result of node {}", mismatch,
-                           repetition_->assignment.header().response_id(), context_.view.self)};
-  } else if (repetition_->match_count > 0) {
-    outcome = {repetition_->worker, ""};
-  }
-  EndRepetition();
-  return outcome;
-}
-
-void WorkerAudit::HandleTick() {
-  const Instant now = context_.GetTime();
-  std::erase_if(samples_, [&](const Sample& sample) {
-    return now - sample.progress_time > kRepetitionTimeout;
-  });
-  if (!repetition_) return StartRepetition();
-  if (now - repetition_->progress_time > kRepetitionTimeout || context_.GetSelf().is_draining) {
-    EndRepetition();
-  } else if (lease_.RenewIfDue(/*reports_progress=*/false)) {
-    wire::SessionMessage message;
-    message.mutable_lease_renewal()->set_job_id(repetition_->assignment.job_id());
+  // The earlier job has kept the inputs until now, and can have the memory that the next needs.
+  if (const uint64_t earlier_id =
+          std::exchange(sample.job_id, sample.task_ids.empty() ? 0 : job_id)) {
+    message.mutable_job_release()->set_job_id(earlier_id);
     local_worker_.HandleMessage(context_.view.self, message, nullptr);
   }
 }
 
-void WorkerAudit::EndRepetition() {
+void WorkerAudit::ReleaseRepetition(Sample& sample) {
+  const Instant now = context_.GetTime();
+  if (const auto promotion_time = std::exchange(sample.promotion_time, std::nullopt))
+    next_promotion_time_ =
+        now + (sample.progress_time - *promotion_time) * (kPromotedShareDivisor - 1);
+  if (sample.audit_id.empty() || (sample.job_id == 0 && sample.is_repeated)) return;
   wire::SessionMessage message;
-  message.mutable_job_release()->set_job_id(repetition_->assignment.job_id());
+  message.mutable_job_release()->set_job_id(std::exchange(sample.job_id, 0));
   local_worker_.HandleMessage(context_.view.self, message, nullptr);
-  repetition_.reset();
+  wire::ContextErasure erasure;
+  erasure.set_response_id(sample.audit_id);
+  local_worker_.ApplyErasures({&erasure, 1});
 }
 
 std::string WorkerAudit::Sample::NameSpan(const ContextSpan& span) const {

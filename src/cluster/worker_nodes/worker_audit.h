@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <random>
@@ -10,9 +11,11 @@
 
 namespace seqsplit {
 
-// Repeats a sample of the jobs of a parent's worker nodes on the parent, as flex work, and compares
-// the chunks and logits hashes with those that the worker sent. It runs one audit at a time, and
-// starts it only after the job, so a worker cannot tell which job is audited.
+// Repeats a sample of the jobs of a parent's worker nodes on the parent, and compares the chunks
+// and logits hashes with those that the worker sent.
+//
+// A repetition is flex work that starts after the job, one at a time. It starts with the job if the
+// job's inputs may not last. One that makes no progress is promoted to the job's own work class.
 class WorkerAudit {
  public:
   struct Outcome {
@@ -29,10 +32,11 @@ class WorkerAudit {
   void ObserveMessage(const NodeId& worker, const wire::SessionMessage& message,
                       bool is_from_worker);
 
-  // Returns the outcome of the audit that `event` completes.
-  std::optional<Outcome> HandleExecutorEvent(const ExecutorEvent& event);
-  void HandleTick();
-  // Drops the samples of deleted responses, and of those to which one of `erasures` applies.
+  void HandleExecutorEvent(const ExecutorEvent& event);
+  // Returns the outcomes of the audits that have ended.
+  std::vector<Outcome> HandleTick();
+  // Drops the samples of deleted responses, and of those to which one of `erasures` applies. That
+  // of a response with `store: false` outlasts the end of its record.
   void ApplyErasures(std::span<const wire::ContextErasure> erasures);
 
  private:
@@ -44,23 +48,46 @@ class WorkerAudit {
     wire::JobAssignment assignment;
     std::string block_keys;
     std::set<std::string> output_names;
-    std::map<ResultKey, uint64_t> hashes;  // As the worker sent them.
-    Instant progress_time;
-    bool is_released = false;
-    std::set<TaskId> task_ids;  // Of the repetition.
+    int token_limit = 0;  // Tokens from this index are not compared.
+    bool starts_with_job = false;
+    std::map<ResultKey, uint64_t> worker_hashes;
+    std::map<ResultKey, uint64_t> own_hashes;
     int match_count = 0;
+    std::string mismatch;
+    Instant renewal_time;                 // Of the job's lease.
+    std::optional<Instant> job_end_time;  // Since then, `worker_hashes` is complete.
+    bool is_dropped = false;
+
+    // The remaining fields describe the repetition.
+    std::string audit_id;  // Its response ID. Empty until the first attempt to start it.
+    uint64_t job_id = 0;   // 0 unless it runs.
+    std::set<TaskId> task_ids;
+    Instant progress_time;
+    Instant next_attempt_time;
+    std::optional<Instant> promotion_time;
+    bool is_repeated = false;
 
     std::string NameSpan(const ContextSpan& span) const;
   };
 
-  void StartRepetition();
-  void EndRepetition();
+  // Adds a result to `hashes`, which is one of the sample's two maps, and compares them.
+  void AddResult(Sample& sample, std::map<ResultKey, uint64_t>& hashes, const ResultKey& key,
+                 uint64_t hash);
+  bool HasEnded(const Sample& sample) const;
+  void AdvanceRepetition(Sample& sample);
+  bool CanPromoteRepetition() const;
+  wire::JobAssignment BuildRepetition(const Sample& sample);
+  // Replaces the running repetition, if any, unless this node lacks the memory or an input.
+  void StartRepetition(Sample& sample);
+  void ReleaseRepetition(Sample& sample);
 
   SessionContext& context_;
   Worker& local_worker_;
   std::mt19937_64 random_;
-  std::vector<Sample> samples_;  // Those that await their repetition.
-  std::optional<Sample> repetition_;
+  std::list<Sample> samples_;
+  // The audit of their last selected job had no outcome, so their next job is selected.
+  std::set<NodeId> overdue_workers_;
+  Instant next_promotion_time_ = Instant::min();
   Lease lease_{context_};
 };
 

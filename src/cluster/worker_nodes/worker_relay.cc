@@ -201,16 +201,18 @@ void WorkerRelay::HandleConnectionReset(const NodeId& peer) {
 }
 
 void WorkerRelay::HandleExecutorEvent(const ExecutorEvent& event) {
-  const std::optional<WorkerAudit::Outcome> outcome = audit_.HandleExecutorEvent(event);
-  if (!outcome) return;
-  WorkerAttachment* attachment = FindAttachment(outcome->worker);
-  if (outcome->mismatch.empty()) {
+  audit_.HandleExecutorEvent(event);
+}
+
+void WorkerRelay::ApplyAuditOutcome(const WorkerAudit::Outcome& outcome) {
+  WorkerAttachment* attachment = FindAttachment(outcome.worker);
+  if (outcome.mismatch.empty()) {
     if (attachment != nullptr) attachment->CountAuditedTask();
     return;
   }
-  context_.AddLogEntry(LogEntry::Level::kError, "worker {} is excluded: {}", outcome->worker,
-                       outcome->mismatch);
-  unrecorded_exclusions_[outcome->worker] = outcome->mismatch;
+  context_.AddLogEntry(LogEntry::Level::kError, "worker {} is excluded: {}", outcome.worker,
+                       outcome.mismatch);
+  unrecorded_exclusions_[outcome.worker] = outcome.mismatch;
   if (attachment == nullptr) return;
   const std::vector<wire::ContextErasure> erasures = attachment->GetFilter().ListContexts();
   wire::WorkerList list;
@@ -242,7 +244,7 @@ void WorkerRelay::HandleTick(bool has_lease) {
   std::erase_if(indirect_workers_,
                 [&](const NodeId& worker) { return !context_.view.nodes.contains(worker); });
   directory_.HandleTick();
-  audit_.HandleTick();
+  for (const WorkerAudit::Outcome& outcome : audit_.HandleTick()) ApplyAuditOutcome(outcome);
 }
 
 void WorkerRelay::PublishStatuses() {

@@ -166,7 +166,7 @@ def test_command_of_the_nightly_unit_writes_an_encrypted_archive(cluster, tmp_pa
 
 
 def run_backups_in_mount_namespace(cluster, directory, script):
-    """In `script`, `backup` writes to $NAS and prints its exit status, and `doctor` is the command."""
+    """In `script`, `backup` writes to $NAS, and `doctor` counts the warnings of its location."""
     (directory / "office nas/nightly").mkdir(parents=True)
     functions = """
         backup() { "$0" backup --output "$NAS/nightly/archive" "$@" >&2; echo "status $?"; }

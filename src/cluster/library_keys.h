@@ -52,11 +52,6 @@ inline std::string FormatMemberKey(const std::string& person_id, const std::stri
   return kMemberKeyPrefix + person_id + "/" + matter_id;
 }
 
-// True for the one of a file's context tags that is its owner's ID.
-inline bool IsOwnerTag(std::string_view tag) {
-  return tag.find_first_of("/:") == std::string_view::npos;
-}
-
 // Returns the cache scope and the embedding scope that the members of a matter share.
 inline std::string GetMatterScope(const std::string& matter_id) { return "matter/" + matter_id; }
 

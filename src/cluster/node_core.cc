@@ -56,8 +56,11 @@ struct NodeCore::Components {
     session.is_deleted = [this](const std::string& response_id, const std::string& principal) {
       return replication.IsDeleted(response_id) || replication.IsPurged(principal);
     };
-    session.is_revoked = [this](const std::string& principal) {
-      return replication.IsRevoked(principal);
+    session.is_blob_deleted = [this](const BlobTag& blob) {
+      return blob.blob_id.empty() || replication.IsBlobDeleted(blob.owner_id, blob.blob_id);
+    };
+    session.read_registry = [this](const std::string& key_prefix) {
+      return replication.ListRegistryEntries(key_prefix);
     };
     session.may_use_workers = [this](const wire::ResponseHeader& header) {
       return worker_restrictions.AllowsWorkers(header.principal(), header.cache_scope());
@@ -167,9 +170,7 @@ struct NodeCore::Components {
   }
 
   ClientEvent ReadLocalRegistry(const ReadRegistryCall& call) const {
-    const RegistryReader read_registry = [this](const std::string& key_prefix) {
-      return replication.ListRegistryEntries(key_prefix);
-    };
+    const RegistryReader& read_registry = session.read_registry;
     if (const Status status = call.check_access ? call.check_access(read_registry) : Status();
         !status)
       return CallFailed{status.error()};

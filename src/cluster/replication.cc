@@ -359,8 +359,8 @@ bool Replication::IsDeleted(const std::string& response_id) const {
   return components_->context.catalog.IsDeleted(response_id);
 }
 
-bool Replication::IsRevoked(const std::string& principal) const {
-  return components_->context.catalog.IsRevoked(principal);
+bool Replication::IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const {
+  return components_->context.catalog.IsBlobDeleted(owner_id, blob_id);
 }
 
 bool Replication::IsPurged(const std::string& principal) const {

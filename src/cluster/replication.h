@@ -77,7 +77,7 @@ class Replication : public RecordService {
 
   bool IsDeleted(const std::string& response_id) const;
   bool IsPurged(const std::string& principal) const;
-  bool IsRevoked(const std::string& principal) const;
+  bool IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const;
   // These two return and clear what this node has learned since their last call.
   std::vector<std::string> TakeNewPurges();
   std::vector<wire::ContextErasure> TakeNewErasures();

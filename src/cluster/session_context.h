@@ -7,8 +7,10 @@
 #include <functional>
 #include <utility>
 
+#include "cluster/context_tags.h"
 #include "cluster/outbox.h"
 #include "cluster/planner.h"
+#include "cluster/registry_reader.h"
 #include "cluster/timing.h"
 #include "cluster/view.h"
 
@@ -35,14 +37,22 @@ struct SessionContext {
   // True if this node's catalog has the deletion of the record or the purge of the principal.
   std::function<bool(const std::string& response_id, const std::string& principal)> is_deleted =
       [](const std::string&, const std::string&) { return false; };
-  // True if this node's catalog says that the principal has no valid API key.
-  std::function<bool(const std::string& principal)> is_revoked = [](const std::string&) {
-    return false;
-  };
+  // True if this node's catalog has the deletion of the blob or of its owner.
+  std::function<bool(const BlobTag& blob)> is_blob_deleted = [](const BlobTag&) { return false; };
+  // Reads the registry that this node has last learned.
+  RegistryReader read_registry = [](const std::string&) { return RegistryEntries(); };
   // False if an admin keeps the header's person or group off worker nodes.
   std::function<bool(const wire::ResponseHeader&)> may_use_workers =
       [](const wire::ResponseHeader&) { return true; };
   bool is_model_replaced = false;  // See CoreSettings.
+
+  // True if no context with `prefix_keys`, as in SpanOwner, may stay cached after its job.
+  bool HasDeletedBlob(const auto& prefix_keys) const {
+    return std::ranges::any_of(prefix_keys, [this](const std::string& key) {
+      const std::optional<BlobTag> blob = ParseBlobTag(key);
+      return blob && is_blob_deleted(*blob);
+    });
+  }
 
   Instant GetTime() const { return core.now; }
   const ModelShape& GetModel() const { return planner.GetSettings().model; }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/context_tags.h"
 #include "cluster/library_keys.h"
 #include "cluster/registry_reader.h"
 
@@ -163,7 +164,8 @@ class LibraryReader {
 // Returns the ResponseHeader::context_tags of a prompt that contains text of `file`. Its cached
 // context is then erased with the file, and with its owner.
 inline std::vector<std::string> ListContextTags(const FileInfo& file) {
-  return {file.owner_id, file.owner_id + "/" + file.id};
+  return {file.owner_id, FormatBlobTag({file.owner_id, file.blob_id}),
+          file.owner_id + "/" + file.id};
 }
 
 // Returns the text that replaces a request's file part. `name` can be empty.

@@ -58,6 +58,7 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   WriteOptional(encoded, "rotation_count", metadata.rotation_count);
   if (metadata.first_readable_rotation > 0)
     encoded["first_readable_rotation"] = metadata.first_readable_rotation;
+  WriteOptional(encoded, "author", metadata.author);
   WriteOptional(encoded, "author_id", metadata.author_id);
   WriteOptional(encoded, "earlier_turns", metadata.earlier_turns);
   WriteOptional(encoded, "prompt_time", metadata.prompt_time);
@@ -91,6 +92,7 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     ReadOptional(encoded, "thinking_markers", metadata.thinking_markers);
     ReadOptional(encoded, "rotation_count", metadata.rotation_count);
     metadata.first_readable_rotation = encoded.value("first_readable_rotation", 0);
+    ReadOptional(encoded, "author", metadata.author);
     ReadOptional(encoded, "author_id", metadata.author_id);
     ReadOptional(encoded, "earlier_turns", metadata.earlier_turns);
     ReadOptional(encoded, "prompt_time", metadata.prompt_time);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/response_author.h"
 #include "tokenizer/chat.h"
 #include "tokenizer/tool_call_syntax.h"
 
@@ -70,6 +71,7 @@ struct RecordMetadata {
   std::optional<EarlierTurns> earlier_turns;  // Unset without any, and in those releases.
   int first_readable_rotation = 0;            // Of the request's key.
   std::optional<std::string> author_id;       // The person who sent a matter's request.
+  std::optional<ResponseAuthor> author;       // Of a background request, since release 0.3.1.
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);

@@ -1,5 +1,6 @@
 #include "api/library/library_access.h"
 
+#include "api/answers/record_metadata.h"
 #include "api/audit/request_audit.h"
 #include "selection/selection_service.h"
 
@@ -37,12 +38,46 @@ Status OpenFile(const RequestContext& context, Library& library, const FileInfo&
 }
 
 // A step can have its file's text inline, so only this check notices the file's deletion.
-Status OpenStepFile(RequestContext& context, Library& library, const FileInfo& file) {
+Status OpenStepFile(RequestContext& context, Library& library, FileInfo& file) {
   LibraryUser user = GetLibraryUser(context);
   user.preferred_matter_id = file.owner_id;
-  SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo current, library.FindFile(user, file.id));
-  AddPromptOwner(context, current.owner_id);
-  return OpenFile(context, library, current);
+  SEQSPLIT_ASSIGN_OR_RETURN(file, library.FindFile(user, file.id));
+  AddPromptOwner(context, file.owner_id);
+  return OpenFile(context, library, file);
+}
+
+// Returns the current blob of each "OWNER/FILE" in the tags of `header`.
+Result<std::vector<BlobTag>> FindTaggedBlobs(Library& library, const wire::ResponseHeader& header) {
+  std::vector<BlobTag> blobs;
+  for (const std::string& tag : header.context_tags()) {
+    const size_t separator = tag.find('/');
+    if (separator == std::string::npos) continue;
+    BlobTag& blob = blobs.emplace_back(tag.substr(0, separator));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(blob.owner_id));
+    const auto file = table->files.find(tag.substr(separator + 1));
+    if (file != table->files.end()) blob.blob_id = file->second->blob_id;
+  }
+  return blobs;
+}
+
+// Release 0.3.0 stored no blob tags.
+Status InheritContextTags(RequestAccess& access, Library& library,
+                          const wire::ResponseHeader& previous) {
+  for (const std::string& tag : previous.context_tags()) {
+    if (!tag.starts_with(kPrivateTagPrefix)) access.AddContextTag(tag);
+  }
+  if (std::ranges::any_of(previous.context_tags(),
+                          [](const std::string& tag) { return tag.starts_with(kBlobTagPrefix); }))
+    return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<BlobTag> blobs, FindTaggedBlobs(library, previous));
+  for (const BlobTag& blob : blobs) access.AddContextTag(FormatBlobTag(blob));
+  return {};
+}
+
+bool IsReviewStep(const wire::ResponseHeader& header) {
+  if (!header.api_metadata().contains(R"("review":"rev_)")) return false;
+  auto metadata = DecodeRecordMetadata(header.api_metadata()).user_metadata;
+  return metadata.contains("review") && metadata["review"] == metadata["conversation"];
 }
 
 }  // namespace
@@ -130,6 +165,16 @@ void AddPromptOwner(RequestContext& context, const std::string& owner_id) {
   }
 }
 
+Awaitable<ApiStatus> CheckStepFileExists(const RequestContext& context,
+                                         const wire::ResponseHeader& header) {
+  if (header.context_tags().empty() || !IsReviewStep(header)) co_return ApiStatus();
+  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<BlobTag> blobs, FindTaggedBlobs(library, header));
+    if (std::ranges::count(blobs, "", &BlobTag::blob_id) == 0) return {};
+    return std::unexpected(MakeNotFoundError(header.response_id()));
+  });
+}
+
 Awaitable<ApiStatus> InheritStoredFiles(RequestContext& context,
                                         const wire::ResponseHeader& previous) {
   if (previous.context_tags().empty()) {
@@ -137,9 +182,13 @@ Awaitable<ApiStatus> InheritStoredFiles(RequestContext& context,
     co_return ApiStatus();
   }
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
+    SEQSPLIT_RETURN_IF_ERROR(InheritContextTags(*context.access, library, previous));
+    if (const std::optional<PrivateTag> tag = FindPrivateTag(previous.context_tags())) {
+      const auto shared_tokens = GetWholePromptTokens(previous).first(tag->shared_token_count);
+      context.shared_tokens.assign(shared_tokens.begin(), shared_tokens.end());
+    }
     std::string shared_matter_id;
     for (const std::string& tag : previous.context_tags()) {
-      context.access->AddContextTag(tag);
       if (!IsOwnerTag(tag)) continue;
       AddPromptOwner(context, tag);
       if (!IsMatterPrincipal(tag)) continue;

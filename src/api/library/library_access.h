@@ -56,6 +56,11 @@ Awaitable<ApiResult<FileText>> ReadDocument(const RequestContext& context, const
 // files.
 void AddPromptOwner(RequestContext& context, const std::string& owner_id);
 
+// Fails with status 404 if `header` is that of a review's step, and its file has been deleted.
+// Stores erase such a record soon, unless release 0.3.0 wrote it or the file went with its matter.
+Awaitable<ApiStatus> CheckStepFileExists(const RequestContext& context,
+                                         const wire::ResponseHeader& header);
+
 // For a request that continues `previous`: adopts its context tags, and its matter's context scope
 // if the person is still a member. Restarts the retention periods of their matters.
 Awaitable<ApiStatus> InheritStoredFiles(RequestContext& context,

@@ -59,6 +59,7 @@ class RequestAccess : public std::enable_shared_from_this<RequestAccess> {
   // Returns that check for the step that commits a change. It also fails, with kCancelled, if the
   // client has gone before the request's first change.
   AccessCheck BuildChangeCheck();
+  void MarkChangeAsStarted() { has_started_change_ = true; }
   bool HasStartedChange() const { return has_started_change_; }
 
   // Call it before the connection is closed, because its descriptor can then be reused.

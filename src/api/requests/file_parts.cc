@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 
 #include "api/library/library_access.h"
+#include "api/library/shared_prefix.h"
 #include "api/requests/document_conversion.h"
 
 namespace seqsplit {
@@ -166,6 +167,7 @@ Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestConte
     for (const std::string& warning : document.warnings)
       context.AddWarning(fmt::format("{}: {}", file.path, warning));
     texts.push_back(FormatFilePart(file.name, document.text));
+    if (file.stored && file.name == file.stored->name) AddStoredPart(context, texts.back());
   }
   co_return texts;
 }

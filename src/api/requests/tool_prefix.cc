@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "api/library/shared_prefix.h"
+
 namespace seqsplit {
 namespace {
 
@@ -35,10 +37,11 @@ Awaitable<void> ToolPrefix::CacheAfterRefusal(const RequestContext& context,
   }
   error.message += fmt::format(
       " (the {} tokens of the tool definitions are being cached for a retry)", tokens->size());
+  std::vector<std::string> tags = BuildContextTags(context, *tokens);
   services.cluster.StartCall(PrefillCall{.prompt_tokens = *std::move(tokens),
                                          .principal = context.principal.GetRecordOwner(),
                                          .cache_scope = context.principal.GetCacheScope(),
-                                         .context_tags = context.access->ListContextTags()},
+                                         .context_tags = std::move(tags)},
                              [](const ClientEvent&) {});
 }
 

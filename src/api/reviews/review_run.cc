@@ -52,7 +52,12 @@ class ReviewRun {
                            kOpenDocumentCountPerNode * node_count);
     // A run without a stream also takes long, so its audit entry does not wait for the reply.
     if (context_.exchange.on_send_part) context_.exchange.on_send_part();
+    context_.has_own_monitor = true;
+    context_.access->MarkChangeAsStarted();
     co_await (MakeAndStoreResults() || SendEventsUntilEnd());
+    // The client has seen these results, so they are stored even if it has left.
+    co_await boost::asio::this_coro::reset_cancellation_state();
+    co_await StoreResults();
     const json review = FormatReview(review_, results_);
     if (is_streamed_) {
       const json end_event = status_ ? json{{"type", "review.completed"}, {"review", review}}
@@ -83,7 +88,6 @@ class ReviewRun {
   // because the operator || would then wait for the steps.
   Awaitable<void> SendEventsUntilEnd() try {
     RevocationMonitor monitor(context_.services.cluster, *context_.access);
-    context_.has_own_monitor = true;
     for (Clock::time_point keep_alive_time; status_ && !is_finished_;) {
       const ApiStatus key_status = co_await monitor.CheckKey();
       if (!key_status) {
@@ -128,12 +132,17 @@ class ReviewRun {
       const Clock::time_point checkpoint_time = Clock::now() + kCheckpointInterval;
       while (!has_all_results_ && Clock::now() < checkpoint_time)
         co_await WaitForDelay(kEventInterval);
-      if (unstored_results_.empty()) continue;
-      ReviewResults batch = std::exchange(unstored_results_, {});
-      const Status status = co_await RunOnLibrary(
-          context_, [&](Library&) { return store_.AddResults(review_.id, std::move(batch)); });
-      if (!status) RecordFailure(status.error());
+      co_await StoreResults();
     }
+  }
+
+  Awaitable<void> StoreResults() {
+    if (unstored_results_.empty()) co_return;
+    const ReviewResults batch = unstored_results_;
+    const Status status = co_await RunOnLibrary(
+        context_, [&](Library&) { return store_.AddResults(review_.id, batch); });
+    for (const auto& [id, result] : batch) unstored_results_.erase(id);
+    if (!status) RecordFailure(status.error());
   }
 
   // Runs `task` for each index below `task_count`, in order, with up to `concurrency` at a time.

@@ -8,6 +8,7 @@
 #include "api/answers/responses_format.h"
 #include "api/answers/turn_links.h"
 #include "api/library/library_access.h"
+#include "api/library/shared_prefix.h"
 #include "api/requests/file_parts.h"
 #include "api/requests/message_parser.h"
 #include "api/requests/prompt_time.h"
@@ -125,6 +126,17 @@ Awaitable<ApiStatus> ReserveLogprobs(RequestContext& context, std::span<Generate
   co_return ApiStatus();
 }
 
+ResponseAuthor DescribeAuthor(const RequestContext& context) {
+  const Principal& person = context.principal;
+  const UsedCredential& credential = person.credential;
+  return {person.id,
+          credential.registry_key,
+          credential.secret_hash,
+          credential.expiry_unix_ms,
+          person.matter_id,
+          context.access->ListMatterIds()};
+}
+
 RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
                            AnswerFormat& format) {
   const ApiServices& services = context.services;
@@ -148,6 +160,11 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   if (!context.principal.matter_id.empty()) request.metadata.author_id = context.principal.id;
   if (!request.metadata.earlier_turns)
     request.metadata.earlier_turns = LinkEarlierTurns(request.messages, /*previous=*/nullptr);
+  if (request.metadata.is_background) request.metadata.author = DescribeAuthor(context);
+  // Stores index the record by this key, and erase it with that blob; see
+  // Replica::EraseConversation.
+  if (context.review_step && context.review_step->file)
+    request.metadata.earlier_turns = EarlierTurns{context.review_step->file->blob_id};
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   if (request.raw_prompts.empty()) {
@@ -173,6 +190,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
       services.settings.selection->ScheduleErasure(context.principal.GetEmbeddingScope());
   });
   const auto build_calls = [&] {
+    EncodeSharedPrefix(context, request.messages, request.chat_options);
     return BuildGenerateCalls(std::move(request), services.tokenizer,
                               services.settings.context_token_limit, list_variants);
   };
@@ -187,7 +205,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
       *call.header.mutable_weight_agreement() = *std::move(agreement);
     }
     call.header.set_principal(context.principal.GetRecordOwner());
-    const std::vector<std::string> tags = context.access->ListContextTags();
+    const std::vector<std::string> tags =
+        BuildContextTags(context, GetWholePromptTokens(call.header));
     call.header.mutable_context_tags()->Assign(tags.begin(), tags.end());
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/answers/generate_calls.h"
+#include "api/library/shared_prefix.h"
 #include "api/people/authentication.h"
 #include "api/requests/chat_options.h"
 #include "api/requests/file_parts.h"
@@ -92,7 +93,7 @@ ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
   return response;
 }
 
-ApiResult<PrefillCall> PreparePrefix(const RequestContext& context, const PromptRequest& request) {
+ApiResult<PrefillCall> PreparePrefix(RequestContext& context, const PromptRequest& request) {
   const ApiServices& services = context.services;
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
                             services.tokenizer.EncodeChatPrefix(request.messages, request.options));
@@ -101,9 +102,10 @@ ApiResult<PrefillCall> PreparePrefix(const RequestContext& context, const Prompt
   EmbedDocuments(context, tokens, messages);
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
+  EncodeSharedPrefix(context, request.messages, request.options);
   return PrefillCall{tokens, context.principal.GetRecordOwner(), context.principal.GetCacheScope(),
                      ListCertainDocumentRanges(services.tokenizer, tokens, messages),
-                     context.access->ListContextTags()};
+                     BuildContextTags(context, tokens)};
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {

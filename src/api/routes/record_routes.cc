@@ -5,6 +5,7 @@
 
 #include "api/answers/chat_format.h"
 #include "api/answers/responses_format.h"
+#include "api/library/library_access.h"
 #include "api/people/people.h"
 #include "api/routes/record_deletion.h"
 #include "api/routes/route.h"
@@ -40,6 +41,8 @@ Awaitable<ApiResult<RecordRead>> CancelGeneration(RequestContext& context) {
                         .check_access = context.access->BuildChangeCheck()};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(RecordRead record,
                                (co_await context.RunCall<RecordRead, CancelCall>(call)));
+  const ApiStatus file_status = co_await CheckStepFileExists(context, *record.header);
+  if (!file_status) co_return std::unexpected(file_status.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(context.logprob_permit, co_await context.ReserveLogprobRead(
                                                            *record.header, record.tokens.size()));
   co_return record;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/answers/answer.h"
+#include "api/library/library_access.h"
 #include "cluster/timing.h"
 #include "grammar/automaton_cache.h"
 
@@ -152,7 +153,10 @@ Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecord(std::string response
       response_id, principal.GetRecordOwner(), idempotency_key);
   if (record && !principal.CanReadRecord(record->header->api_metadata()))
     co_return std::unexpected(MakeNotFoundError(response_id));
-  if (record && !principal.matter_id.empty() && !response_id.empty())
+  if (!record) co_return record;
+  const ApiStatus file_status = co_await CheckStepFileExists(*this, *record->header);
+  if (!file_status) co_return std::unexpected(file_status.error());
+  if (!principal.matter_id.empty() && !response_id.empty())
     access->AddRead({"record.read", principal.matter_id, response_id});
   co_return record;
 }

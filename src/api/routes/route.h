@@ -128,8 +128,10 @@ struct RequestContext {
   std::shared_ptr<RequestAccess> access;  // Null on a public route.
   // Set once the handler runs a RevocationMonitor, to end its stream with an error event.
   bool has_own_monitor = false;
-  bool logs_reads_at_once = false;         // Otherwise they are logged when the reply starts.
-  std::set<std::string> prompt_owner_ids;  // See AddPromptOwner.
+  bool logs_reads_at_once = false;           // Otherwise they are logged when the reply starts.
+  std::set<std::string> prompt_owner_ids;    // See AddPromptOwner.
+  std::set<std::string> stored_part_hashes;  // For these two, see shared_prefix.h.
+  std::vector<TokenId> shared_tokens;
 
   const HttpRequest& GetRequest() const { return exchange.GetRequest(); }
 

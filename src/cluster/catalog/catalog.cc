@@ -8,6 +8,7 @@
 #include "cluster/cluster_settings.h"
 #include "cluster/current_key.h"
 #include "cluster/library_keys.h"
+#include "cluster/listed_metadata.h"
 #include "cluster/timing.h"
 
 namespace seqsplit {
@@ -40,6 +41,16 @@ auto GetPrecedence(const wire::CatalogEntry& entry) {
   return std::tuple<bool, int64_t, std::pair<int64_t, int64_t>, int64_t, const std::string&>(
       entry.is_tombstone() || has_final_length, GetSettingVersionLimit(entry),
       GetLogicalTime(entry), entry.uncapped_version(), entry.value());
+}
+
+// A marker with a version limit is from another cluster, and can leave this one's copy.
+std::optional<uint64_t> ParseDeletedBlobHash(const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::DELETION || entry.has_setting_version_limit() ||
+      !IsBlobPrincipal(entry.key()))
+    return std::nullopt;
+  const auto conversation = ParseConversationKey(entry.key());
+  if (!conversation || conversation->second % 2 == 0) return std::nullopt;
+  return conversation->second;
 }
 
 }  // namespace
@@ -194,12 +205,19 @@ bool Catalog::IsRevoked(const std::string& principal) const {
   return entry != registry_values_.end() && entry->second.empty();
 }
 
+bool Catalog::IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const {
+  return IsPurged(owner_id) || deleted_blob_hashes_.contains(HashConversation(blob_id));
+}
+
+// The record of a review's step has the ID of its file's blob as its first message key.
 bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
-  return seqsplit::IsConversationDeleted(std::bind_front(&Catalog::Find, this), record);
+  return deleted_blob_hashes_.contains(record.first_message_hash()) ||
+         seqsplit::IsConversationDeleted(std::bind_front(&Catalog::Find, this), record);
 }
 
 bool Catalog::IsErased(const wire::RecordMetadata& record) const {
-  return seqsplit::IsErased(std::bind_front(&Catalog::Find, this), record);
+  return deleted_blob_hashes_.contains(record.first_message_hash()) ||
+         seqsplit::IsErased(std::bind_front(&Catalog::Find, this), record);
 }
 
 std::vector<uint64_t> Catalog::ListGenerationIds(const std::string& principal) const {
@@ -323,6 +341,8 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
     legacy_storage_nodes_.insert(entry.key());
   if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());
   if (const std::optional<NodeId> node = ParseRemovedNode(entry)) removed_nodes_.insert(*node);
+  if (const std::optional<uint64_t> hash = ParseDeletedBlobHash(entry))
+    deleted_blob_hashes_.insert(*hash);
   if (entry.kind() != wire::CatalogEntry::REGISTRY) return true;
   if (!entry.key().starts_with(kLibraryLogKeyPrefix)) ++registry_revision_;
   if (entry.is_tombstone()) {

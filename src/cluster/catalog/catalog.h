@@ -66,6 +66,8 @@ class Catalog {
   bool IsPurged(const std::string& principal) const;
   // True from the revocation of the principal's API key until a rotation replaces it.
   bool IsRevoked(const std::string& principal) const;
+  // Also true if the owner is purged.
+  bool IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const;
   // See deletion_markers.h for these two.
   bool IsConversationDeleted(const wire::RecordMetadata& record) const;
   bool IsErased(const wire::RecordMetadata& record) const;
@@ -143,6 +145,7 @@ class Catalog {
   std::vector<std::string> new_deletions_;
   std::vector<std::string> new_purges_;
   std::vector<wire::ContextErasure> new_erasures_;
+  std::set<uint64_t> deleted_blob_hashes_;  // The conversation hashes of their markers.
   // No marker expires before one of these times is reached.
   int64_t next_expiry_time_ms_ = 0;
   int64_t next_expiry_unix_ms_ = 0;

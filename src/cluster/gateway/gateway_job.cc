@@ -4,6 +4,7 @@
 
 #include "cluster/planner/node_capacity.h"
 #include "cluster/serialized_tokens.h"
+#include "cluster/spans/span_identity.h"
 #include "plan/record.h"
 
 namespace seqsplit {
@@ -34,6 +35,8 @@ void GatewayJob::ReleaseTasks() {
 void GatewayJob::SendAssignment(const NodeId& node) {
   wire::JobAssignment assignment = assignment_;
   assignment.mutable_header()->clear_api_metadata();  // It can have megabytes.
+  if (FindPrivateTag(assignment.header().context_tags()))
+    BlockKeyChain(assignment.header()).CopyToAssignment(assignment);
   for (const wire::PlacedTask& task : progress_.GetPlacement().tasks()) {
     if (task.node() == node) *assignment.add_tasks() = task;
   }

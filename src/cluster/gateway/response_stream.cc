@@ -87,6 +87,7 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
   std::visit(Overloaded{[&](RecordOpened& opened) {
                           header_ = std::move(opened.header);
                           status_.RecordHeader(*header_);
+                          CheckAuthor();
                           if (opened.is_cancelled) return cancel_response(opened);
                           state_ = Streaming{static_cast<int>(opened.tokens.size())};
                           supervisor_.emplace(context_, status_, header_, opened.tokens);
@@ -124,9 +125,16 @@ void ResponseStream::HandleTick() {
       records_.CancelRecord(response_id_);
     return EndStream(*refusal);
   }
+  CheckAuthor();
   status_.HandleTick();
   if (supervisor_) supervisor_->HandleTick();
   AdvanceState();
+}
+
+void ResponseStream::CheckAuthor() {
+  if (!header_ || !header_->is_background()) return;
+  if (!author_) author_ = ParseResponseAuthor(*header_);
+  is_author_revoked_ = IsAuthorRevoked(context_.read_registry, *author_, context_.core.unix_ms);
 }
 
 std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
@@ -294,7 +302,7 @@ bool ResponseStream::IsNeededWithoutClients() const {
            negotiation_->GetRemainingTime() > Duration() && !context_.GetSelf().is_draining;
   }
   return supervisor_ && header_->is_background() && (!negotiation_ || has_opened_client_) &&
-         !supervisor_->HasOtherGateway() && !context_.is_revoked(header_->principal());
+         !supervisor_->HasOtherGateway() && !is_author_revoked_;
 }
 
 bool ResponseStream::EndIfUnused() {

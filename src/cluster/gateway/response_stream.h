@@ -8,6 +8,7 @@
 
 #include "cluster/gateway/job_supervisor.h"
 #include "cluster/record_service.h"
+#include "cluster/response_author.h"
 
 namespace seqsplit {
 
@@ -78,6 +79,7 @@ class ResponseStream {
     int delivered_token_count = 0;
   };
 
+  void CheckAuthor();
   void AdvanceState();
   void AdvanceAdmission(Admitting& state);
   void StartLookupIfDue(Admitting& state);
@@ -99,7 +101,9 @@ class ResponseStream {
   std::optional<PlanNegotiation> negotiation_;  // Set unless the response was stored before.
   std::optional<JobSupervisor> supervisor_;     // Set while Admitting or Streaming.
   std::string response_id_;
-  SharedHeader header_;                       // Set while Streaming or Cancelled.
+  SharedHeader header_;                   // Set while Streaming or Cancelled.
+  std::optional<ResponseAuthor> author_;  // Of a background response.
+  bool is_author_revoked_ = false;
   std::optional<int> committed_token_count_;  // Unset until the header is committed.
   std::map<CallId, Client> clients_;
   bool has_opened_client_ = false;

@@ -409,15 +409,24 @@ void Replica::PurgeRecords(const std::string& principal) {
 }
 
 void Replica::EraseConversation(const std::string& principal, uint64_t conversation_hash) {
-  const auto queue_records = [&](const SummaryIndex& index, std::set<std::string>& queue) {
-    index.VisitConversation(principal, conversation_hash, [&](const wire::RecordSummary& summary) {
-      if (context_.catalog.IsConversationDeleted(summary.metadata()))
-        queue.insert(summary.metadata().response_id());
+  const auto queue_records = [&](const std::string& owner) {
+    const auto queue_record = [&](const wire::RecordSummary& summary) {
+      if (context_.catalog.IsConversationDeleted(summary.metadata())) {
+        (summary.is_released() ? queued_summary_erasures_ : queued_deletions_)
+            .insert(summary.metadata().response_id());
+      }
       return true;
-    });
+    };
+    records_.VisitConversation(owner, conversation_hash, queue_record);
+    released_summaries_.VisitConversation(owner, conversation_hash, queue_record);
   };
-  queue_records(records_, queued_deletions_);
-  queue_records(released_summaries_, queued_summary_erasures_);
+  queue_records(principal);
+  // The steps of reviews that have read the blob are indexed under the same hash. Those of a
+  // private review belong to a person.
+  if (IsBlobPrincipal(principal) && conversation_hash != 0) {
+    queue_records(GetPrincipalOwner(principal));
+    for (const std::string& person_id : step_person_ids_) queue_records(person_id);
+  }
   ContinuePurges();
 }
 
@@ -552,6 +561,9 @@ void Replica::TrackRecord(const wire::RecordSummary& summary) {
   const wire::RecordMetadata& record = summary.metadata();
   if (!record.idempotency_key().empty()) context_.store.MarkKeyVotesPresent();
   if (record.is_temporary()) temporary_ids_.insert(record.response_id());
+  if (record.first_message_hash() != 0 && record.conversation_hash() != 0 &&
+      !record.has_turn_index() && !IsMatterPrincipal(record.principal()))
+    step_person_ids_.insert(record.principal());
   if (summary.is_released()) return;
   if (record.is_background() && !summary.has_last_token())
     unfinished_background_ids_.insert(record.response_id());

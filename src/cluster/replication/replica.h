@@ -111,6 +111,7 @@ class Replica {
   std::set<std::string> temporary_ids_;              // Their expiry is checked in a shorter cycle.
   std::set<std::string> unfinished_background_ids_;  // Of `records_`.
   std::set<std::string> undecided_ids_;              // Of `records_`.
+  std::set<std::string> step_person_ids_;            // They can own records of a review's steps.
   ErasedPositions erased_positions_;
   std::set<std::string> changed_records_;
   std::set<std::string> failed_erasures_;

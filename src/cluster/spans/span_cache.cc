@@ -94,7 +94,9 @@ void SpanCache::AdoptOwner(const std::string& name, const wire::SpanOwner& owner
 }
 
 void SpanCache::AddOwner(CachedSpan& span, wire::SpanOwner owner) {
-  if (context_.is_deleted(owner.response_id(), owner.principal())) return;
+  if (context_.is_deleted(owner.response_id(), owner.principal()) ||
+      context_.HasDeletedBlob(owner.prefix_keys()))
+    return;
   if (owner.is_unstored()) unstored_activity_times_[owner.response_id()] = context_.GetTime();
   RemoveOwners(span, [&](const wire::SpanOwner& earlier) {
     return earlier.principal() == owner.principal() &&

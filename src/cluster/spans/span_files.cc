@@ -178,6 +178,7 @@ void SpanFiles::RenewOrExpireFiles() {
       if (file.is_erased || now - file.last_use_time > lifetime) EraseFile(name);
       continue;
     }
+    if (context_.HasDeletedBlob(handle->origin.prefix_keys)) MarkAsErased(name);
     file.last_use_time = now;
     kept_byte_count_ += file.metadata.byte_count();
     if (!file.is_erased && name != unsynced_name_) cache_.ListFile(name, file.metadata);
@@ -231,7 +232,8 @@ void SpanFiles::StartNextWrite() {
     use = BuildUse(unwritten_contexts_.at(references.front().key()).front()->origin);
     use.mutable_stored_contexts()->Add(references.begin(), references.end());
   }
-  AddFile(write.name, {write.metadata, now, now, span->is_erased});
+  AddFile(write.name, {write.metadata, now, now,
+                       span->is_erased || context_.HasDeletedBlob(request->origin.prefix_keys)});
   written_byte_count_ += write.metadata.byte_count();
   unsynced_name_ = write.name;
   write_source_ = std::move(span);

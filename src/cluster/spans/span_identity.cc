@@ -51,15 +51,29 @@ bool IsWellFormed(const wire::SpanIdentity& identity) {
 }  // namespace
 
 BlockKeyChain::BlockKeyChain(const wire::ResponseHeader& header)
+    : BlockKeyChain(header, FindPrivateTag(header.context_tags())) {}
+
+BlockKeyChain::BlockKeyChain(const wire::ResponseHeader& header,
+                             const std::optional<PrivateTag>& private_tag)
     : previous_key_(
           ComputeKey(header.cache_scope().empty() ? header.principal() : header.cache_scope())) {
-  for (const TokenId token : header.prompt_tokens()) AppendToken(token);
+  std::span<const TokenId> tokens(header.prompt_tokens().data(), header.prompt_tokens().size());
+  if (private_tag) {
+    // The choice of passages depends on the question, so it is private too.
+    const auto unchanged_end = std::ranges::mismatch(tokens, GetWholePromptTokens(header)).in1;
+    const int shared_count = GetBlockBegin(std::clamp(
+        private_tag->shared_token_count, 0, static_cast<int>(unchanged_end - tokens.begin())));
+    for (const TokenId token : tokens.first(shared_count)) AppendToken(token);
+    previous_key_ = ComputeKey(previous_key_ + private_tag->scope);
+    tokens = tokens.subspan(shared_count);
+  }
+  for (const TokenId token : tokens) AppendToken(token);
 }
 
 BlockKeyChain::BlockKeyChain(const wire::JobAssignment& assignment)
     : previous_key_(assignment.last_block_key()), keys_(assignment.block_keys()) {
   if (previous_key_.empty()) {
-    *this = BlockKeyChain(assignment.header());
+    *this = BlockKeyChain(assignment.header(), /*private_tag=*/std::nullopt);
     return;
   }
   const auto& tokens = assignment.header().prompt_tokens();
@@ -69,6 +83,13 @@ BlockKeyChain::BlockKeyChain(const wire::JobAssignment& assignment)
 void BlockKeyChain::CopyToAssignment(wire::JobAssignment& assignment) const {
   assignment.set_block_keys(keys_);
   assignment.set_last_block_key(previous_key_);
+}
+
+void BlockKeyChain::DropLaterKeys(int position) {
+  const size_t byte_count = std::max(GetKeyOffset(position + kBlockTokenCount - 1), kKeyByteCount);
+  if (byte_count >= keys_.size()) return;
+  keys_.resize(byte_count);
+  previous_key_ = keys_.substr(byte_count - kKeyByteCount);
 }
 
 void BlockKeyChain::AppendToken(TokenId token) {

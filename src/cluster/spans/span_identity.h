@@ -3,12 +3,14 @@
 // Content addresses of spans. A span's bytes are determined by its kind and range, by the model,
 // numerics, compression and slice boundaries before it (its layout key), by the 7-bit positions up
 // to its end, and by all tokens up to the end of its last block (its block keys). Block keys
-// include the cache scope, so only one group shares a span.
+// include the cache scope, so only one group shares a span. After the shared blocks of a header
+// with a PrivateTag, they also include that tag's scope.
 
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "cluster/context_tags.h"
 #include "cluster/session.pb.h"
 #include "plan/context.h"
 
@@ -20,10 +22,15 @@ inline constexpr size_t kKeyByteCount = 16;
 class BlockKeyChain {
  public:
   explicit BlockKeyChain(const wire::ResponseHeader& header);
-  // The chain of the prompt, without the known tokens.
+  // The chain of the prompt, without the known tokens. A PrivateTag applies only through the keys
+  // that the gateway has copied to `assignment`, because release 0.3.0 ignores it in a header.
   explicit BlockKeyChain(const wire::JobAssignment& assignment);
 
   void AppendToken(TokenId token);
+
+  // Drops the keys of the blocks that begin at or after `position`, which is positive. If there are
+  // any, AppendToken then gives no valid key.
+  void DropLaterKeys(int position);
 
   // Returns the concatenated keys.
   const std::string& GetKeys() const { return keys_; }
@@ -35,6 +42,8 @@ class BlockKeyChain {
   void CopyToAssignment(wire::JobAssignment& assignment) const;
 
  private:
+  BlockKeyChain(const wire::ResponseHeader& header, const std::optional<PrivateTag>& private_tag);
+
   std::string previous_key_;
   std::vector<TokenId> partial_block_;
   std::string keys_;

@@ -36,7 +36,7 @@ void Worker::EraseStaleFiles(std::span<const wire::ContextErasure> stored_erasur
   const ErasureIndex index(stored_erasures);
   files_.EraseUses([&](const wire::SpanFileUse& use) {
     return context_.is_deleted(use.response_id(), use.principal()) ||
-           index.FindLatestTime(use) >= use.unix_ms();
+           context_.HasDeletedBlob(use.prefix_keys()) || index.FindLatestTime(use) >= use.unix_ms();
   });
 }
 

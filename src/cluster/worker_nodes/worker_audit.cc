@@ -41,7 +41,7 @@ void WorkerAudit::ObserveAssignment(const NodeId& worker, const wire::JobAssignm
   }
   overdue_workers_.insert(worker);
   if (samples_.size() >= kMaxSampleCount) return;
-  BlockKeyChain block_keys(assignment.header());
+  BlockKeyChain block_keys(assignment);
   for (const wire::Token& token : assignment.known_tokens())
     block_keys.AppendToken(token.token_id());
   Sample& sample = samples_.emplace_back(
@@ -218,7 +218,7 @@ wire::JobAssignment WorkerAudit::BuildRepetition(const Sample& sample) {
   }
   wire::ResponseHeader& header = *assignment.mutable_header();
   // With the job's principal, the repetition would replace the job as the owner of its spans.
-  BlockKeyChain(header).CopyToAssignment(assignment);
+  BlockKeyChain(sample.assignment).CopyToAssignment(assignment);
   header.set_principal(sample.audit_id);
   header.set_response_id(sample.audit_id);
   header.set_is_temporary(true);

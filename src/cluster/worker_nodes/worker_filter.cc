@@ -60,10 +60,9 @@ wire::JobAssignment RedactAssignment(const wire::JobAssignment& assignment) {
   *redacted.mutable_header() = std::move(redacted_header);
   if (!needs_answer) redacted.clear_known_tokens();
   // With the keys of later blocks, the worker could name their spans and subscribe to them.
-  wire::ResponseHeader prefix = header;
-  prefix.mutable_prompt_tokens()->Truncate(
-      std::min(token_count, GetBlockBegin(end + kBlockTokenCount - 1)));
-  BlockKeyChain(prefix).CopyToAssignment(redacted);
+  BlockKeyChain chain(assignment);
+  chain.DropLaterKeys(end);
+  chain.CopyToAssignment(redacted);
   return redacted;
 }
 
@@ -168,7 +167,11 @@ WorkerFilter::Response* WorkerFilter::AddResponse(wire::SpanOwner owner) {
     erased_ids_.push_back(oldest->owner.response_id());
     responses_.erase(oldest);
   }
-  return &responses_.emplace_back(Response{.owner = std::move(owner)});
+  const bool is_erased = context_->HasDeletedBlob(owner.prefix_keys());
+  has_deferred_erasure_ |= is_erased;
+  Response& response = responses_.emplace_back(Response{.owner = std::move(owner)});
+  response.is_erased = is_erased;
+  return &response;
 }
 
 const WorkerFilter::Response* WorkerFilter::FindResponse(const std::string& response_id) const {

@@ -80,3 +80,15 @@ def test_no_two_headers_define_the_same_constant():
         )
     )
     assert [name for name, count in definition_counts.items() if count > 1] == []
+
+
+def test_requests_read_stored_files_only_through_library_access():
+    """Access, activity, context tags and audit entries derive from the files that it opens."""
+    readers = {
+        str(path.relative_to(SOURCE_ROOT))
+        for module in ("api", "reviews")
+        for path in list_product_sources(module)
+        if re.search(r"(\.|->)Read(Text|Bytes)\(", path.read_text(encoding="utf-8"))
+    }
+    # The review store reads its own definitions and results, and no document.
+    assert readers == {"api/library/library_access.cc", "reviews/review_store.cc"}

@@ -1,0 +1,89 @@
+"""Each read of a matter's file or record has an audit entry, with its true matter and name."""
+
+import pytest
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
+from audit_support import list_entries, select_fields, wait_for_entries
+from library_support import LibraryUser, build_file_question
+
+NAMES = ("matter_name", "target_name")
+
+
+@pytest.fixture
+def ana(cluster):
+    return LibraryUser(cluster, "Ana")
+
+
+def wait_for_names(user, action, entry_count=1):
+    entries = wait_for_entries(user.node, entry_count, person=user.id, action=action)
+    return sorted(select_fields(entries, *NAMES))
+
+
+@pytest.mark.parametrize("reader", ["copy", "review"])
+def test_indirect_read_of_a_file_is_logged(ana, reader):
+    file_id = ana.upload_file(ana.create_matter(), b"The rent is 5.")["id"]
+    if reader == "copy":
+        path = f"/v1/vector_stores/{ana.create_matter('Own')}/file_batches"
+        ana.request_json("POST", path, {"files": [{"file_id": file_id}]})
+    else:
+        body = {"documents": [{"file_id": file_id}], "question": "Rent?"}
+        ana.request_json("POST", "/v1/reviews", body)
+    assert wait_for_names(ana, "file.read") == [("Acme", "a.txt")]
+
+
+@pytest.mark.parametrize("reader", ["cancel", "follow-up"])
+def test_indirect_read_of_a_record_is_logged(ana, reader):
+    options = {"matter_id": ana.create_matter()}
+    record_id = ana.request_json("POST", CHAT_PATH, build_chat_body(), **options)["id"]
+    if reader == "cancel":
+        ana.request_json("POST", f"/v1/records/{record_id}/cancel", {}, **options)
+    else:
+        body = {"input": "Term?", "previous_response_id": record_id, "max_output_tokens": 1}
+        ana.request_json("POST", "/v1/responses", body, **options)
+    entries = wait_for_entries(ana.node, 1, person=ana.id, action="record.read")
+    assert select_fields(entries, "matter_name", "target_id") == [("Acme", record_id)]
+
+
+def test_entries_name_the_matters_of_the_copies_that_were_used(ana):
+    matter_id, other_id = ana.create_matter(), ana.create_matter("Other")
+    file_id = ana.upload_file(matter_id, b"The rent is 5.")["id"]
+    ana.download_file(file_id, matter_id=other_id)
+    ana.create_matter("Newer", file_ids=[file_id])
+    ana.request_json("POST", CHAT_PATH, build_file_question(file_id), matter_id=matter_id)
+    ana.request_json("DELETE", f"/v1/files/{file_id}", matter_id=other_id)
+    assert wait_for_names(ana, "file.download") == [("Acme", "a.txt")]
+    assert wait_for_names(ana, "file.read", 2) == 2 * [("Acme", "a.txt")]
+    assert wait_for_names(ana, "file.delete") == [("Acme", "a.txt"), ("Newer", "a.txt")]
+
+
+def test_entry_has_the_name_of_a_file_that_is_deleted_at_once(ana):
+    matter_id = ana.create_matter()
+    file_ids = [ana.upload_file(matter_id, b"Rent")["id"] for _ in range(8)]
+    for file_id in file_ids:
+        ana.download_file(file_id)
+        ana.delete_file(matter_id, file_id)
+    assert wait_for_names(ana, "file.download", 8) == 8 * [("Acme", "a.txt")]
+
+
+def test_follow_up_of_a_removed_member_is_no_read_of_the_file(cluster, ana):
+    ben, matter_id = LibraryUser(cluster, "Ben"), ana.create_matter()
+    ana.set_member(matter_id, ben, "read")
+    file_id = ana.upload_file(matter_id, b"Rent")["id"]
+    record_id = ben.request_json("POST", CHAT_PATH, build_file_question(file_id))["id"]
+    ana.set_member(matter_id, ben, None)
+    body = {"input": "Term?", "previous_response_id": record_id, "max_output_tokens": 1}
+    ben.request_json("POST", "/v1/responses", body)
+    # The node writes its entries in order.
+    ben.request_json("GET", "/v1/me")
+    wait_for_names(ben, "account.open")
+    assert len(list_entries(ben.node, person=ben.id, action="file.read")) == 1
+
+
+def test_stream_is_logged_while_it_is_open(start_cluster):
+    ana = LibraryUser(start_cluster(node_count=2, model=SLOW_MODEL), "Ana")
+    options = {"matter_id": ana.create_matter()}
+    body = build_chat_body(token_count=30000, stream=True)
+    with ana.open_url("POST", CHAT_PATH, body, **options) as response:
+        path = f"/v1/streams/{next(read_events(response))['id']}"
+        with ana.open_url("GET", path, **options) as replay:
+            next(read_events(replay))
+            assert wait_for_names(ana, "record.read") == [("Acme", "")]

@@ -54,6 +54,8 @@ struct GenerateCall {
   bool has_key_deadline = false;
   // The positions of documents in header.prompt_tokens; see NewRequest::document_ranges.
   std::vector<TokenRange> document_ranges;
+  // If this response is deleted before the new one has a record, the call fails with kNotFound.
+  std::string previous_response_id;
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:
@@ -177,7 +179,10 @@ struct ReadRegistryCall {
   // Also waits for a round trip to a majority. This node then has every change that was confirmed
   // before the call, even if its clock has stopped, and later calls see those changes too.
   bool requires_confirmation = false;
-  AccessCheck check_access;  // Optional, and only without `requires_lease`. It can fail the call.
+  // These two apply only without `requires_lease`. The call fails with the error of `check_access`,
+  // if that is set, or with kNotFound if `context_tags` name a deleted blob.
+  AccessCheck check_access;
+  std::vector<std::string> context_tags;
 };
 
 // Event: StatusRead.

@@ -174,6 +174,8 @@ struct NodeCore::Components {
     if (const Status status = call.check_access ? call.check_access(read_registry) : Status();
         !status)
       return CallFailed{status.error()};
+    if (session.HasDeletedBlob(call.context_tags))
+      return CallFailed{{ErrorCode::kNotFound, "The file has been deleted."}};
     return RegistryRead{read_registry(call.key_prefix)};
   }
 

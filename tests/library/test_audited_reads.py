@@ -86,4 +86,4 @@ def test_stream_is_logged_while_it_is_open(start_cluster):
         path = f"/v1/streams/{next(read_events(response))['id']}"
         with ana.open_url("GET", path, **options) as replay:
             next(read_events(replay))
-            assert wait_for_names(ana, "record.read") == [("Acme", "")]
+            assert wait_for_names(ana, "record.read") == [("Acme", None)]

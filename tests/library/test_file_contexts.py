@@ -60,7 +60,8 @@ def build_text_part(text, **fields):
 
 
 @pytest.mark.parametrize(
-    "position", ["after", "before", "as a file", "instructions", "attached to a follow-up", "search"]
+    "position",
+    ["after", "before", "as a file", "instructions", "attached to a follow-up", "search"],
 )
 def test_private_text_is_cached_only_for_its_author(file, position):
     secret = generate_text()
@@ -73,7 +74,9 @@ def test_private_text_is_cached_only_for_its_author(file, position):
             parts, fields = parts[:1], {"instructions": secret}
         elif position == "attached to a follow-up":
             fields = {"previous_response_id": create_response(user, parts[:1])["id"]}
-            parts = [{"type": "input_file", "file_data": base64.b64encode(secret.encode()).decode()}]
+            parts = [
+                {"type": "input_file", "file_data": base64.b64encode(secret.encode()).decode()}
+            ]
         elif position == "search":
             parts = [build_text_part(f"{file.text[:7]} {secret}")]
             fields = {"tools": [SEARCH_TOOL | {"vector_store_ids": [file.matter_id]}]}

@@ -50,7 +50,9 @@ def create_shared_matter(cluster, role="edit"):
 def list_routes(user):
     """Returns the method and the path pattern of each route that needs a key."""
     paths = user.openapi["paths"].items()
-    return [(m.upper(), path) for path, methods in paths if path not in PUBLIC_PATHS for m in methods]
+    return [
+        (m.upper(), path) for path, methods in paths if path not in PUBLIC_PATHS for m in methods
+    ]
 
 
 def start_request(user, node, method, path, matter_id=None):
@@ -157,7 +159,7 @@ def test_removal_ends_a_private_review_by_sections(slow_cluster):
 
 def count_requests(node):
     requests = node.request_json("/v1/cluster")["requests"]
-    return sum(request["state"] not in ("ended", "refused") for request in requests)
+    return sum(request["is_active"] for request in requests)
 
 
 def count_sessions(node):

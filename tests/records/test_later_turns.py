@@ -1,7 +1,10 @@
 """The deletion of a turn names the later turns that contain it, and can delete them too."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
-from api_support import CHAT_PATH, create_key
+from api_support import CHAT_PATH, SLOW_MODEL, create_key
+from library_support import LibraryUser
 from local_cluster import wait_until
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from seqsplit_client import ApiError, Client
@@ -49,6 +52,42 @@ def test_later_turns_are_found_across_branches_and_a_deleted_turn(client):
     turns = client.delete_record(first_id, delete_later_turns=True)["later_turns"]
     assert turns == {"ids": [branch_id, third_id], "deleted": True, "is_complete": True}
     assert list_ids(client) == other_ids
+
+
+def test_turn_with_a_function_result_and_file_search_is_found(cluster):
+    ana = LibraryUser(cluster, "Ana")
+    search = {"type": "file_search", "vector_store_ids": [ana.create_matter()]}
+    fields = {"tools": [search | {"ranking_options": {"ranker": "none"}}], "temperature": 0}
+    fields |= {"min_tokens": 8, "max_output_tokens": 8}
+    items = [{"role": "user", "content": "The code is 4711."}]
+    first = ana.request_json("POST", "/v1/responses", fields | {"input": items})
+    # The excerpts go into the last user message, which here precedes the first turn's answer.
+    items.append({"role": "assistant", "content": first["output"][-1]["content"][0]["text"]})
+    items.append({"role": "system", "content": "It is noon."})
+    items.append({"type": "function_call", "call_id": "a", "name": "get_rent", "arguments": "{}"})
+    items.append({"type": "function_call_output", "call_id": "a", "output": "5"})
+    second = ana.request_json("POST", "/v1/responses", fields | {"input": items})
+    reply = ana.request_json("DELETE", f"/v1/responses/{first['id']}")
+    assert reply["later_turns"]["ids"] == [second["id"]]
+
+
+def test_follow_up_without_a_token_gets_no_record_after_the_deletion(start_cluster):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    node = cluster.nodes[0]
+    client = Client([node.url], cluster.api_key)
+    first_id = create_turn(client, "The code is 4711.")
+
+    def has_follow_up():
+        requests = node.request_json("/v1/cluster")["requests"]
+        return any(request["prompt_token_count"] > 10000 for request in requests)
+
+    with ThreadPoolExecutor() as pool:
+        follow_up = pool.submit(create_turn, client, 2000 * "Why? ", first_id, service_tier="flex")
+        wait_until(has_follow_up)
+        assert client.delete_record(first_id, delete_later_turns=True)["later_turns"]["is_complete"]
+        with pytest.raises(ApiError, match="does not exist"):
+            follow_up.result()
+    assert list_ids(client) == set()
 
 
 def test_turns_that_a_client_sends_again_are_found_by_their_text(client):

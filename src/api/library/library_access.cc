@@ -53,6 +53,15 @@ Result<std::vector<BlobTag>> FindTaggedBlobs(Library& library, const wire::Respo
     const size_t separator = tag.find('/');
     if (separator == std::string::npos) continue;
     BlobTag& blob = blobs.emplace_back(tag.substr(0, separator));
+    if (IsMatterPrincipal(blob.owner_id)) {
+      // The table of an erased matter stays in memory for a moment.
+      const Result<MatterEntry> matter =
+          library.GetClient().QueryRegistry([&](const RegistryReader& read_registry) {
+            return FindMatter(read_registry, blob.owner_id);
+          });
+      if (!matter && matter.error().code == ErrorCode::kNotFound) continue;
+      if (!matter) return std::unexpected(matter.error());
+    }
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(blob.owner_id));
     const auto file = table->files.find(tag.substr(separator + 1));
     if (file != table->files.end()) blob.blob_id = file->second->blob_id;

@@ -21,8 +21,12 @@ constexpr auto kRevocationCheckInterval = std::chrono::milliseconds(250);
 constexpr auto kLateCheckDelay = std::chrono::milliseconds(100);
 
 // No key has the call's prefix, so it returns only the result of `check_access`.
-ReadRegistryCall BuildCheckCall(AccessCheck check_access) {
-  return {.key_prefix = "/", .requires_lease = false, .check_access = std::move(check_access)};
+ReadRegistryCall BuildCheckCall(AccessCheck check_access,
+                                std::vector<std::string> context_tags = {}) {
+  return {.key_prefix = "/",
+          .requires_lease = false,
+          .check_access = std::move(check_access),
+          .context_tags = std::move(context_tags)};
 }
 
 ApiResult<Principal> FindPrincipal(const RegistryRead& registry) {
@@ -148,9 +152,10 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
   co_return CheckKeyIsEnabled(principal);
 }
 
-RevocationMonitor::RevocationMonitor(ClusterService& cluster, const RequestAccess& access)
+RevocationMonitor::RevocationMonitor(ClusterService& cluster, const RequestAccess& access,
+                                     std::vector<std::string> context_tags)
     : cluster_(cluster),
-      check_access_(access.BuildAccessCheck()),
+      check_call_(BuildCheckCall(access.BuildAccessCheck(), std::move(context_tags))),
       next_check_time_(PendingCall::Clock::now() + kRevocationCheckInterval) {}
 
 Status RevocationMonitor::FinishCheck(const std::optional<ClientEvent>& event) {
@@ -172,7 +177,7 @@ Awaitable<Status> RevocationMonitor::CheckKey() {
   next_check_time_ = now + kRevocationCheckInterval;
   const auto strand = co_await boost::asio::this_coro::executor;
   if (!pending_check_)
-    pending_check_ = std::make_unique<PendingCall>(strand, cluster_, BuildCheckCall(check_access_));
+    pending_check_ = std::make_unique<PendingCall>(strand, cluster_, check_call_);
   if (!is_late) co_return Status();
   co_return FinishCheck(co_await pending_check_->WaitForEvent(now + kLateCheckDelay));
 }

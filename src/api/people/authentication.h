@@ -24,7 +24,9 @@ Awaitable<ApiResult<Principal>> AuthenticateRequest(ClusterService& cluster,
 // checks the registry that the node last learned. Used on one strand only.
 class RevocationMonitor {
  public:
-  RevocationMonitor(ClusterService& cluster, const RequestAccess& access);
+  // The deletion of a file that `context_tags` name counts as a revocation too.
+  RevocationMonitor(ClusterService& cluster, const RequestAccess& access,
+                    std::vector<std::string> context_tags = {});
 
   // Fails with status 401, 403 or 404 if a completed check shows a revocation. Starts any check
   // that is due. Waits for it only if the call is late, as after a write that a slow reader has
@@ -40,7 +42,7 @@ class RevocationMonitor {
   Status FinishCheck(const std::optional<ClientEvent>& event);
 
   ClusterService& cluster_;
-  AccessCheck check_access_;
+  ReadRegistryCall check_call_;
   std::unique_ptr<PendingCall> pending_check_;
   PendingCall::Clock::time_point next_check_time_;
 };

@@ -210,6 +210,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     call.header.mutable_context_tags()->Assign(tags.begin(), tags.end());
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
+    call.previous_response_id = context.previous_response_id;
     ApplyKeyDeadline(context, call);
     // A later choice starts after the first one's prefill, and its deadline counts from then.
     call.is_later_choice = !calls.empty();
@@ -332,6 +333,8 @@ Awaitable<ApiStatus> ContinueConversation(RequestContext& context, std::string r
     }
   }
   request.metadata.earlier_turns = LinkEarlierTurns(messages, &answer);
+  // Unlike a deletion, the erasure of a record with `store: false` promises nothing about others.
+  if (!record->header->is_temporary()) context.previous_response_id = response_id;
   ReplaceMessages(std::move(messages), answer, request);
   co_return co_await InheritStoredFiles(context, *record->header);
 }

@@ -28,15 +28,30 @@ class LaterTurnSearch {
     ApiStatus status = co_await CheckCandidates(keys_.first_message_key);
     if (status && !answer.GetMetadata().rotation_count)
       status = co_await CheckCandidates(ComputeLegacyFirstMessageKey(answer));
-    if (!status || missing_nodes_.empty()) co_return status;
-    co_return MakeError(ErrorCode::kUnavailable, "These absent nodes can store later turns: {}.",
-                        fmt::join(missing_nodes_, ", "));
+    co_return status ? CheckIsComplete() : status;
+  }
+
+  // Adds the turns that have got their record since FindTurns succeeded.
+  Awaitable<ApiStatus> FindNewTurns() {
+    deadline_ = Clock::now() + kSearchTimeout;
+    std::vector<std::string> earlier_ids = std::exchange(ids_, {});
+    const ApiStatus status = co_await CheckCandidates(keys_.first_message_key);
+    std::erase_if(ids_,
+                  [&](const std::string& id) { return std::ranges::count(earlier_ids, id) > 0; });
+    ids_.insert(ids_.end(), earlier_ids.begin(), earlier_ids.end());
+    co_return status ? CheckIsComplete() : status;
   }
 
   // Newest first.
   const std::vector<std::string>& GetIds() const { return ids_; }
 
  private:
+  ApiStatus CheckIsComplete() const {
+    if (missing_nodes_.empty()) return {};
+    return MakeError(ErrorCode::kUnavailable, "These absent nodes can store later turns: {}.",
+                     fmt::join(missing_nodes_, ", "));
+  }
+
   template <typename Reply>
   Awaitable<ApiResult<Reply>> RunCall(ClientCall call) const {
     return CallCluster<Reply>(context_.services.cluster, std::move(call), deadline_);
@@ -96,6 +111,15 @@ Awaitable<ApiResult<ChangeApplied>> DeleteById(const RequestContext& context,
                                                .check_access = context.access->BuildChangeCheck()});
 }
 
+Awaitable<ApiStatus> DeleteTurns(const RequestContext& context,
+                                 std::span<const std::string> response_ids) {
+  for (const std::string& response_id : response_ids) {
+    const ApiResult<ChangeApplied> change = co_await DeleteById(context, response_id);
+    if (!change && change.error().status != 404) co_return std::unexpected(change.error());
+  }
+  co_return ApiStatus();
+}
+
 }  // namespace
 
 RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
@@ -117,13 +141,19 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
       co_return std::unexpected(search_status.error());
     }
     // The record itself is the last, so that a repeat after a failure finds the remaining ones.
-    for (const std::string& response_id : search.GetIds()) {
-      const ApiResult<ChangeApplied> change = co_await DeleteById(context, response_id);
-      if (!change && change.error().status != 404) co_return std::unexpected(change.error());
-    }
+    const ApiStatus status = co_await DeleteTurns(context, search.GetIds());
+    if (!status) co_return std::unexpected(status.error());
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied change,
                                co_await DeleteById(context, context.id));
+  // From now on, no request that continues a deleted turn gets a record.
+  const size_t known_count = search.GetIds().size();
+  if (search_status) search_status = co_await search.FindNewTurns();
+  if (deletes_later_turns) {
+    const auto new_ids = std::span(search.GetIds()).first(search.GetIds().size() - known_count);
+    const ApiStatus status = co_await DeleteTurns(context, new_ids);
+    if (!status) search_status = status;
+  }
   if (!deletes_later_turns && !search.GetIds().empty())
     context.AddWarning("The records in 'later_turns.ids' still contain this record's text.");
   const json later_turns = {{"ids", search.GetIds()},

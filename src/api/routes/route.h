@@ -124,6 +124,7 @@ struct RequestContext {
   std::shared_ptr<int> open_request_token;  // Lasts until the reply has been sent.
   std::string warnings;
   RequestIdentity request_identity;  // Set if the request generates and has an Idempotency-Key.
+  std::string previous_response_id;  // As in GenerateCall.
   std::optional<ReviewStep> review_step;
   std::shared_ptr<RequestAccess> access;  // Null on a public route.
   // Set once the handler runs a RevocationMonitor, to end its stream with an error event.

@@ -225,7 +225,11 @@ Awaitable<void> SendResponse(const RequestContext& context, HttpResponse respons
     co_await context.exchange.SendResponse(std::move(response));
     co_return;
   }
-  RevocationMonitor monitor(context.services.cluster, *context.access);
+  // An answer outlasts its files, but a download does not.
+  const bool is_download = context.GetRequest().method == "GET";
+  RevocationMonitor monitor(
+      context.services.cluster, *context.access,
+      is_download ? context.access->ListContextTags() : std::vector<std::string>());
   const auto outcome = co_await (TrySendResponse(context.exchange, std::move(response)) ||
                                  monitor.WaitForRevocation());
   if (outcome.index() != 0 || !std::get<0>(outcome))

@@ -14,7 +14,8 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records, 
                                GenerateCall call, bool is_speculative)
     : context_(context),
       records_(records),
-      state_(Admitting{.reports_progress = is_speculative || call.reports_progress}) {
+      state_(Admitting{.reports_progress = is_speculative || call.reports_progress,
+                       .previous_response_id = call.previous_response_id}) {
   if (!is_speculative) records_.PrepareRecord(call.header);
   negotiation_.emplace(context, request_number_, std::move(call), is_speculative);
   supervisor_.emplace(context, status_, *negotiation_);
@@ -190,6 +191,10 @@ void ResponseStream::AdvanceAdmission(Admitting& state) {
   if (!clients_.empty() && negotiation_->IsRefusalDue(context_.timing.delivery_interval))
     return RefuseAtDeadline();
   if (needs_key && state.awaits_lookup) return;
+  // That deletion could not list this turn, which has no record yet.
+  if (const std::string& id = state.previous_response_id;
+      !id.empty() && context_.is_deleted(id, request.principal()))
+    return EndStream(CallFailed{MakeNotFoundError(id)});
   if (!supervisor_->GetHeader()) return;
   if (negotiation_->IsPrefillOnly() || clients_.empty()) {
     return EndStream(

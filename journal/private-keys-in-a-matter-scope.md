@@ -1,0 +1,17 @@
+# A private request shares only its files' blocks
+
+**Problem.** A private question about a matter's file had the matter's cache scope, so that members share the file's context. Its question, instructions and attachments were cached there too, and `cached_tokens` confirmed a guess of them.
+
+| Option | Result |
+|---|---|
+| A private scope for such requests | Each member reads each file again, and stored contexts serve nobody |
+| Cap only the reported `cached_tokens` | The time to the first token still confirms the guess |
+| Cap the reuse at the end of the last file | The author's own follow-ups lose their earlier turns. Text before a file stays exposed |
+| After the shared blocks, mix the person into the chain of block keys | Chosen |
+
+The shared tokens are the common start of the prompt and of a prompt that has only its leading stored files. That needs no knowledge of where a template prints tools or instructions. Selected passages depend on the question, so they are private too.
+
+**Other releases.** Release 0.3.0 derives other keys from the same header. A new protocol version would have left the leak open until its activation. Instead, the gateway sends the keys in the assignment, in the fields that nodes already use for workers.
+A node of 0.3.0 replaces those fields when it relays to a worker. So during an upgrade, that worker's spans for such a request have other names than the gateway expects. That case was not run.
+
+**Cost.** A private request whose file follows a system message or tools shares nothing with colleagues, and neither does one that renames the file. The leading files are tokenized twice.

@@ -22,6 +22,10 @@ inline constexpr const char* kObjectDeletionKeyPrefix = "library_deletion/";
 // Followed by an owner's ID, "/" and a file's ID. The value is the ID of a blob that lacks a part.
 inline constexpr const char* kDamagedFileKeyPrefix = "library_log/damaged/";
 
+// The value of the deletion marker of one record of a blob. A store adds it to the blob's own
+// marker, which alone decides in a restore or a merge.
+inline constexpr const char* kBlobRecordMarkerValue = "blob";
+
 // A matter's ID is the principal of its conversations. True for that of its files too.
 inline bool IsMatterPrincipal(std::string_view principal) {
   return principal.starts_with(kMatterIdPrefix);

@@ -31,7 +31,7 @@ Result<std::shared_ptr<const FileTable>> BuildTable(const RegistryReader& read_r
   for (const auto& [id, file] : manifests) {
     for (const std::string& blob_id : file->replaced_blob_ids) successors[blob_id] = file->blob_id;
   }
-  const auto table = std::make_shared<FileTable>();
+  auto table = std::make_shared<FileTable>();
   for (const auto& [id, manifest] : manifests) {
     std::shared_ptr<const FileInfo> file = manifest;
     const auto copy_file = [&]() -> FileInfo& {

@@ -97,6 +97,7 @@ Status FileWriter::DeleteFiles(const LibraryUser& user, const std::string& owner
 
 Status FileWriter::EraseObsoleteFiles(const FileTable& table) {
   std::vector<FileLogLine> obsolete_lines;
+  obsolete_lines.reserve(table.obsolete_files.size());
   for (const auto& [id, obsolete] : table.obsolete_files) {
     obsolete_lines.push_back({GenerateChangeId(), obsolete.file->owner_id, id,
                               obsolete.file->blob_id, true, obsolete.successor_blob_id});
@@ -145,6 +146,18 @@ Result<bool> FileWriter::IsWriteLogged(const std::string& blob_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead logs,
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
   return HasLoggedWrite(logs.entries, blob_id);
+}
+
+Result<bool> FileWriter::IsWriteLogged(const std::set<std::string>& owner_ids,
+                                       const std::string& file_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead logs,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
+  for (const auto& [key, value] : logs.entries) {
+    for (const FileLogLine& line : ParseFileLog(value)) {
+      if (line.file_id == file_id && owner_ids.contains(line.owner_id)) return true;
+    }
+  }
+  return false;
 }
 
 bool FileWriter::IsRunning(const std::string& change_id) {

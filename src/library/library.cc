@@ -191,6 +191,12 @@ Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std:
   return WriteBlob(user, std::move(file), bytes, text);
 }
 
+Result<FileInfo> Library::StoreCopy(const LibraryUser& user, const FileInfo& source, FileInfo copy,
+                                    std::string_view bytes, const FileText& text) {
+  copy.replaced_blob_ids.clear();
+  return WriteBlob(user, std::move(copy), bytes, text, &source);
+}
+
 Result<FileInfo> Library::StoreInternalFile(const LibraryUser& user, FileInfo file,
                                             std::string_view bytes) {
   SEQSPLIT_ASSIGN_OR_RETURN(file, WriteBlob(user, std::move(file), bytes, {}));
@@ -199,7 +205,7 @@ Result<FileInfo> Library::StoreInternalFile(const LibraryUser& user, FileInfo fi
 }
 
 Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
-                                    const FileText& text) {
+                                    const FileText& text, const FileInfo* source) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
   std::shared_ptr<const FileTable> table;
   if (file.id.empty()) {
@@ -211,7 +217,10 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   }
   const auto obsolete = table->obsolete_files.find(file.id);
   file.revision = obsolete == table->obsolete_files.end() ? 0 : obsolete->second.file->revision + 1;
-  if (const auto found = table->files.find(file.id); found != table->files.end()) {
+  const auto found = table->files.find(file.id);
+  if (found != table->files.end() && found->second->error_code == kDamagedFileErrorCode) {
+    file.revision = found->second->revision + 1;
+  } else if (found != table->files.end()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, IsBeingWritten(*found->second));
     if (!is_unfinished) {
       Result<FileInfo> updated =
@@ -235,6 +244,10 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   file.page_count =
       static_cast<int>(std::ranges::count(text.ranges, TextRangeType::kPage, &TypedRange::type));
   SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, file, [&]() -> Status {
+    if (source != nullptr) {  // The write is logged by now.
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto source_table, ListFiles(source->owner_id));
+      if (!source_table->files.contains(source->id)) return MakeUnknownFileError();
+    }
     SEQSPLIT_ASSIGN_OR_RETURN(file.byte_part_ids, WriteBlobParts(client_, file, bytes));
     SEQSPLIT_ASSIGN_OR_RETURN(
         file.text_part_ids,

@@ -52,6 +52,11 @@ class Library final : public LibraryReader {
   Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
                              const FileText& text);
 
+  // The same for a copy of `source`. Fails with kNotFound if that has been deleted. A deletion that
+  // it misses sees it in IsFileBeingWritten, and later in its owner's table.
+  Result<FileInfo> StoreCopy(const LibraryUser& user, const FileInfo& source, FileInfo copy,
+                             std::string_view bytes, const FileText& text);
+
   // The same for a file with an internal purpose, which replaces those in its `replaced_blob_ids`.
   Result<FileInfo> StoreInternalFile(const LibraryUser& user, FileInfo file,
                                      std::string_view bytes);
@@ -65,6 +70,12 @@ class Library final : public LibraryReader {
 
   // True if a write of `file` has not ended, so that it can still be erased as interrupted.
   Result<bool> IsBeingWritten(const FileInfo& file) { return writer_.IsWriteLogged(file.blob_id); }
+
+  // True if any node has not ended a write of `file_id` for one of `owner_ids`.
+  Result<bool> IsFileBeingWritten(const std::set<std::string>& owner_ids,
+                                  const std::string& file_id) {
+    return writer_.IsWriteLogged(owner_ids, file_id);
+  }
 
   // Erases one owner's copy, and the contexts that were cached from it. Fails with kNotFound.
   Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
@@ -96,7 +107,7 @@ class Library final : public LibraryReader {
  private:
   Status PrepareWrite(const LibraryUser& user, const std::string& owner_id);
   Result<FileInfo> WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
-                             const FileText& text);
+                             const FileText& text, const FileInfo* source = nullptr);
   Status EraseObsoleteFiles(const std::string& owner_id);
   Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);
   void RunMaintenance(const std::stop_token& stop_token);

@@ -1,6 +1,7 @@
 #include "library/matter_registry.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "cluster/merge/merge_rules.h"
@@ -16,11 +17,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reassignment, unix_ms, admin_id,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MatterEntry, id, name, description, metadata_json,
                                                 created_unix_ms, retention_ms, last_active_unix_ms,
                                                 last_active_cluster_time_ms, restore_version,
-                                                reassignments)
+                                                reassignments, setting_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MatterMember, person_id, matter_id, role,
                                                 first_readable_rotation)
 
 namespace {
+
+constexpr std::array kSettingNames = {"name", "description", "metadata_json", "retention_ms",
+                                      "reassignments"};
 
 template <typename Entry>
 std::optional<Entry> ParseEntry(const std::string& value) {
@@ -50,6 +54,13 @@ std::vector<MatterEntry> ParseMatters(const RegistryEntries& entries) {
 std::string ReadRestoreVersion(const RegistryReader& read_registry) {
   const RegistryEntries restores = read_registry(kRestoreKeyPrefix);
   return restores.empty() ? "" : restores.back().second;
+}
+
+// Release 0.3.0 stored only the time of the whole entry.
+std::pair<std::string, int64_t> GetSettingTime(const MatterEntry& matter, const std::string& name) {
+  const auto time = matter.setting_times.find(name);
+  if (time != matter.setting_times.end()) return time->second;
+  return {matter.restore_version, matter.last_active_cluster_time_ms};
 }
 
 // An activity within this time after the last written one is not written.
@@ -116,7 +127,32 @@ WriteRegistryCall BuildMatterWrite(const RegistryReader& read_registry, MatterEn
   matter.last_active_unix_ms = time.unix_ms;
   matter.last_active_cluster_time_ms = time.cluster_time_ms;
   matter.restore_version = ReadRestoreVersion(read_registry);
+  const Result<MatterEntry> previous = FindMatter(read_registry, matter.id);
+  const json fields = matter;
+  const json previous_fields = previous.value_or(MatterEntry());
+  for (const char* name : kSettingNames) {
+    matter.setting_times[name] = previous && fields.at(name) == previous_fields.at(name)
+                                     ? GetSettingTime(*previous, name)
+                                     : std::pair(matter.restore_version, time.cluster_time_ms);
+  }
   return {kMatterKeyPrefix + matter.id, json(matter).dump()};
+}
+
+std::optional<std::string> MergeMatterSettings(const std::string& later_value,
+                                               const std::string& earlier_value) {
+  const auto later = ParseEntry<MatterEntry>(later_value);
+  const auto earlier = ParseEntry<MatterEntry>(earlier_value);
+  if (!later || !earlier) return std::nullopt;
+  json fields = *later;
+  const json earlier_fields = *earlier;
+  bool has_changed = false;
+  for (const char* name : kSettingNames) {
+    if (GetSettingTime(*earlier, name) <= GetSettingTime(*later, name)) continue;
+    has_changed = true;
+    fields[name] = earlier_fields.at(name);
+    fields["setting_times"][name] = GetSettingTime(*earlier, name);
+  }
+  return has_changed ? std::optional(fields.dump()) : std::nullopt;
 }
 
 WriteRegistryCall BuildMemberWrite(const MatterMember& member) {

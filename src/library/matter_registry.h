@@ -28,6 +28,8 @@ struct MatterEntry : Matter {
   int64_t last_active_cluster_time_ms = 0;
   std::string restore_version;  // Of the cluster that wrote the entry.
   std::vector<Reassignment> reassignments;
+  // By the name of a setting: the restore version and the cluster time of its latest change.
+  std::map<std::string, std::pair<std::string, int64_t>> setting_times;
 };
 
 struct MatterMember {
@@ -73,6 +75,12 @@ Result<RegistryChange> BuildMatterCreation(const RegistryReader& read_registry,
                                            LibraryTime time);
 // Erases the matter with its files, conversations and contexts.
 RegistryChange BuildMatterErasure(const std::string& matter_id);
+
+// An activity rewrites a matter's entry, so the latest entry can have outdated settings. Returns
+// `later_value` with those settings that `earlier_value` has changed later, or nothing if there are
+// none.
+std::optional<std::string> MergeMatterSettings(const std::string& later_value,
+                                               const std::string& earlier_value);
 
 // True if an activity at `time` has to be written: it is the first since a restore, or the matter
 // has a retention period and the last written activity is not recent.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/audit_keys.h"
-#include "cluster/replication/deletion_markers.h"
+#include "cluster/merge/merge_rules.h"
 #include "library/blob_records.h"
 
 namespace seqsplit {
@@ -28,9 +28,7 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
 
 void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries) {
   for (const wire::CatalogEntry& entry : entries) {
-    if (entry.kind() != wire::CatalogEntry::DELETION) continue;
-    const auto conversation = ParseConversationKey(entry.key());
-    if (!conversation || !IsBlobPrincipal(conversation->first)) continue;
+    if (!IsBlobMarker(entry)) continue;
     Blob& blob = blobs_[entry.key()];
     if (const std::optional<std::string> successor_key = ParseSuccessorKey(entry)) {
       blob.successor_keys.insert(*successor_key);
@@ -72,6 +70,11 @@ bool FileIndex::IsReplaced(Blob& blob) {
     }
   }
   return blob.is_replaced == true;
+}
+
+bool FileIndex::IsDependentMarker(const wire::CatalogEntry& entry) const {
+  return entry.kind() == wire::CatalogEntry::DELETION &&
+         (records_.contains(entry.key()) || ParseSuccessorKey(entry));
 }
 
 bool FileIndex::IsReplacementApplicable(const std::string& marker_key) {

@@ -29,6 +29,10 @@ class FileIndex {
 
   RecordRole ClassifyRecord(const std::string& response_id);
 
+  // True if `entry` is the marker of a replaced blob, or of one record of a blob. A store of
+  // release 0.3.0 writes the second kind without kBlobRecordMarkerValue.
+  bool IsDependentMarker(const wire::CatalogEntry& entry) const;
+
   // True if the successors of the blob with `marker_key` lead to a whole or a deleted one.
   bool IsReplacementApplicable(const std::string& marker_key);
 

@@ -220,7 +220,7 @@ Status MergeInputs::VisitBatches(const BatchHandler& visit) {
     SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
     for (const wire::CatalogEntry& entry : entries) {
       if (IsInFirstBatch(entry) || entry.kind() == wire::CatalogEntry::CANCELLATION ||
-          ParseSuccessorKey(entry))
+          files_.IsDependentMarker(entry))
         continue;
       SEQSPLIT_RETURN_IF_ERROR(writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
     }

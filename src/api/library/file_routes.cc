@@ -1,6 +1,7 @@
 // The routes under /v1/files. An ID names one of the caller's uploads, or a file of their matters.
 
 #include <charconv>
+#include <thread>
 
 #include "api/library/file_upload.h"
 #include "api/library/library_format.h"
@@ -33,31 +34,70 @@ ApiResult<HttpResponse> RetrieveFile(RequestContext& context, Library& library) 
   return BuildJsonResponse(FormatFile(file));
 }
 
-// Deletes the caller's own copy, and that of each matter which they edit.
-ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
-  const LibraryUser user = GetLibraryUser(context);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
-  SEQSPLIT_ASSIGN_OR_RETURN(const FileTable own_table, library.ListOwnFiles(user));
-  std::vector<std::string> owner_ids;
+struct FileOwners {
+  std::vector<std::string> editable_ids;
   std::vector<std::string> read_only_ids;
+  bool has_running_copy = false;  // To a matter that the user edits.
+};
+
+Result<FileOwners> ListFileOwners(Library& library, const LibraryUser& user,
+                                  const std::string& file_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
+  std::set<std::string> matter_ids;
+  for (const Matter& matter : matters) {
+    if (matter.role == MatterRole::kEdit) matter_ids.insert(matter.id);
+  }
+  FileOwners owners;
+  // A copy that ends after this read is in the tables that follow.
+  SEQSPLIT_ASSIGN_OR_RETURN(owners.has_running_copy,
+                            library.IsFileBeingWritten(matter_ids, file_id));
   for (const Matter& matter : matters) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter.id));
-    if (table->files.contains(context.id))
-      (matter.role == MatterRole::kEdit ? owner_ids : read_only_ids).push_back(matter.id);
+    if (!table->files.contains(file_id)) continue;
+    (matter.role == MatterRole::kEdit ? owners.editable_ids : owners.read_only_ids)
+        .push_back(matter.id);
   }
-  if (own_table.files.contains(context.id)) owner_ids.push_back(user.person_id);
-  if (owner_ids.empty() && read_only_ids.empty()) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileTable own_table, library.ListOwnFiles(user));
+  if (own_table.files.contains(file_id)) owners.editable_ids.push_back(user.person_id);
+  return owners;
+}
+
+// Deletes the caller's own copy, and that of each matter which they edit, also one that is being
+// made.
+ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
+  constexpr std::chrono::seconds kCopyTimeout(20);
+  constexpr std::chrono::milliseconds kCopyPollInterval(50);
+  const LibraryUser user = GetLibraryUser(context);
+  bool has_deleted = false;
+  FileOwners owners;
+  for (std::optional<std::chrono::steady_clock::time_point> deadline;;) {
+    SEQSPLIT_ASSIGN_OR_RETURN(owners, ListFileOwners(library, user, context.id));
+    for (const std::string& owner_id : owners.editable_ids) {
+      const Status status = library.DeleteFile(user, owner_id, context.id);
+      if (!status && status.error().code != ErrorCode::kNotFound)
+        return std::unexpected(status.error());
+      has_deleted |= status.has_value();
+    }
+    if (owners.editable_ids.empty() && !owners.has_running_copy) break;
+    if (!deadline) deadline = std::chrono::steady_clock::now() + kCopyTimeout;
+    if (std::chrono::steady_clock::now() >= *deadline) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "The file is still being copied to a matter. Repeat the deletion.");
+    }
+    if (owners.editable_ids.empty()) std::this_thread::sleep_for(kCopyPollInterval);
+  }
+  if (!has_deleted && owners.read_only_ids.empty()) {
     // The cause can be an unconfirmed deletion, so the error has to be confirmed as a change is.
     SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
         user.check_access, [](const RegistryReader&) { return MakeUnknownFileError(); }));
+  } else if (!has_deleted) {
+    // A deletion in a matter that the caller only reads fails with the error for that.
+    SEQSPLIT_RETURN_IF_ERROR(library.DeleteFile(user, owners.read_only_ids.front(), context.id));
   }
-  // A deletion in a matter that the caller only reads fails with the error for that.
-  for (const std::string& owner_id : owner_ids.empty() ? read_only_ids : owner_ids)
-    SEQSPLIT_RETURN_IF_ERROR(library.DeleteFile(user, owner_id, context.id));
   return BuildJsonResponse({{"id", context.id},
                             {"object", "file"},
                             {"deleted", true},
-                            {"remaining_vector_store_ids", read_only_ids}});
+                            {"remaining_vector_store_ids", owners.read_only_ids}});
 }
 
 // Sends the file's original bytes, or its text with the ranges.

@@ -212,7 +212,7 @@ Result<FileInfo> CopyFile(const RequestContext& context, Library& library, const
     copy.owner_id = matter_id;
     copy.sync_sources_json = "[]";
     if (attributes_json.empty()) copy.attributes_json = "{}";
-    SEQSPLIT_ASSIGN_OR_RETURN(copy, library.StoreFile(user, std::move(copy), bytes, text));
+    SEQSPLIT_ASSIGN_OR_RETURN(copy, library.StoreCopy(user, source, std::move(copy), bytes, text));
     if (attributes_json.empty() || copy.attributes_json == attributes_json) return copy;
   }
   return library.UpdateFile(user, matter_id, source.id, [&](FileInfo& stored) {

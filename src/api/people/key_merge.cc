@@ -7,6 +7,7 @@
 #include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "cluster/library_keys.h"
+#include "library/matter_registry.h"
 
 namespace seqsplit {
 namespace {
@@ -67,6 +68,28 @@ bool IsMatterOfLaterCluster(const Catalog& catalog, const std::string& matter_id
   return matter != nullptr && matter->version() >= version_limit;
 }
 
+std::pair<int64_t, int64_t> GetOrder(const wire::CatalogEntry& entry) {
+  return {entry.version(), entry.uncapped_version()};
+}
+
+// The result directly follows the held entry, so it stays an entry of that one's cluster.
+void MergeMatterEntries(const Catalog& catalog, Catalog::Entries& entries) {
+  for (wire::CatalogEntry& entry : entries) {
+    if (entry.kind() != kRegistry || !entry.key().starts_with(kMatterKeyPrefix)) continue;
+    const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
+    if (held == nullptr || GetOrder(*held) < GetOrder(entry)) continue;
+    const std::optional<std::string> value = MergeMatterSettings(held->value(), entry.value());
+    if (!value) continue;
+    entry = *held;
+    entry.set_value(*value);
+    if (entry.uncapped_version() > 0) {
+      entry.set_uncapped_version(entry.uncapped_version() + 1);
+    } else {
+      entry.set_version(entry.version() + 1);
+    }
+  }
+}
+
 void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Entries& entries) {
   if (key.registry_key.starts_with(kApiKeyRegistryPrefix))
     entries.Add(catalog.BuildEntry(kRegistry, key.registry_key, std::nullopt));
@@ -97,6 +120,7 @@ void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entri
 Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
   Catalog::Entries selected = SelectMergedEntries(catalog, batch);
   EmptyUnconfirmedCredentials(catalog, selected);
+  MergeMatterEntries(catalog, selected);
   if (std::ranges::none_of(selected, IsApiKeyEntry)) return selected;
   SEQSPLIT_RETURN_IF_ERROR(CheckCommonKey(catalog, selected));
   const std::vector<Principal> held_keys = ListKeys(catalog);
@@ -144,7 +168,7 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     }
     if (key && IsApiKeyEntry(entry)) {
       const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
-      if (held != nullptr && held->version() >= entry.version()) continue;
+      if (held != nullptr && GetOrder(*held) >= GetOrder(entry)) continue;
       const std::optional<Principal> held_key = held != nullptr ? ParseKey(*held) : std::nullopt;
       key->is_disabled = !held_key || held_key->is_disabled;
       entry.set_value(FormatPrincipalJson(*key).dump());

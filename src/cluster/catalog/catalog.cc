@@ -148,6 +148,8 @@ wire::CatalogEntry Catalog::BuildMarker(wire::CatalogEntry::Kind kind,
   marker.set_version(std::max(marker.version(), record.created_cluster_time_ms()));
   if (record.has_retention_ms()) marker.set_retention_ms(record.retention_ms());
   marker.set_record_created_unix_ms(record.created_unix_ms());
+  if (kind == wire::CatalogEntry::DELETION && IsBlobPrincipal(record.principal()))
+    marker.set_value(kBlobRecordMarkerValue);
   return marker;
 }
 

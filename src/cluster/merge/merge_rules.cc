@@ -33,6 +33,8 @@ bool IsMerged(const Catalog& catalog, const wire::CatalogEntry& entry) {
     case wire::CatalogEntry::AUDIT:
       // The segment that has replaced a batch can be absent from the inputs.
       return !entry.is_tombstone() && !entry.key().starts_with(kLoggedEventKeyPrefix);
+    case wire::CatalogEntry::DELETION:
+      return entry.value() != kBlobRecordMarkerValue;
     case wire::CatalogEntry::CANCELLATION:
       return !catalog.FindFinalLength(entry.key());
     default:
@@ -49,15 +51,24 @@ void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
     // The key starts with the version of its setting.
     if (ParseLeadingInteger(entry.key()) >= version_limit)
       entry.set_key(fmt::format("{}/{}", version_limit - 1, entry.key()));
-  } else if (entry.kind() == wire::CatalogEntry::DELETION && !entry.has_setting_version_limit()) {
+  } else if (IsBlobMarker(entry)) {
     // A blob's ID is never reused, and a later cluster's manifests need the earlier one's parts.
-    const auto conversation = ParseConversationKey(entry.key());
-    if (conversation && !IsBlobPrincipal(conversation->first))
-      entry.set_setting_version_limit(version_limit);
+    // Merges of release 0.3.0 set a limit.
+    entry.clear_setting_version_limit();
+  } else if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(entry.key()) &&
+             !entry.has_setting_version_limit()) {
+    entry.set_setting_version_limit(version_limit);
   }
 }
 
 }  // namespace
+
+bool IsBlobMarker(const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::DELETION) return false;
+  const auto conversation = ParseConversationKey(entry.key());
+  return conversation && IsBlobPrincipal(conversation->first) &&
+         conversation->second != kAllRecordsHash;
+}
 
 int64_t FindRestoreVersion(const Catalog& catalog) {
   const RegistryEntries entries = catalog.ListRegistry(kRestoreKeyPrefix);

@@ -18,6 +18,9 @@ namespace seqsplit {
 // Followed by a restore version in 20 decimal digits, which is also the value.
 inline constexpr const char* kRestoreKeyPrefix = "restore/";
 
+// True if `entry` deletes or replaces one blob of the library.
+bool IsBlobMarker(const wire::CatalogEntry& entry);
+
 // Both return the greatest restore version, or 0 if no restore created the cluster.
 int64_t FindRestoreVersion(const Catalog& catalog);
 int64_t FindRestoreVersion(std::span<const wire::CatalogEntry> entries);

@@ -1,0 +1,44 @@
+# Versions of files, tables and checklists
+
+**Problem.** Testers of release 0.3.0 lost tables, checklists, verdicts and synced files in backups, restores, merges and outages. The cause was one: mutable objects are immutable files.
+An edit deleted the earlier file, which nothing could tell from a person's deletion, and took its revision from whichever list the node could read.
+
+Four rules had to hold: one order of an object's changes; replacing is not deleting; only whole objects are visible; no caller can ignore that a list is incomplete.
+Nodes of 0.3.0 had to keep working beside the new ones.
+
+## Options
+
+Only the chosen ones were built. Sizes are estimates.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A complete list with two of six off | A head for each file in the registry: over 1 MB for 10,000 files, in a table that each upload rewrites. A digest for each owner: writes of 0.3.0 and merges would invalidate it | Commit on three machines in a cluster of five or more. Every majority has three |
+| The order across restores | A field in each manifest, which data of 0.3.0 lacks | The record's `created_setting_version`, which every release stores and merges cap |
+| Concurrent edits | A head that is swapped after the write: 0.3.0 would show the loser, and a backup can have a head without its file. A reservation without a lock gives 409 for edits that took effect | A revision and an expiring lock from an ordered change |
+| Edits during a backup | Repeated passes over new files, which need not end under continuous edits. Markers as of the start: the parts are erased before the scan reaches them | Replaced files are hidden, and stay while a backup renews a hold |
+| A survivor's markers | Merging no marker of a replacement: a deleted file's earlier versions would return | The marker names its successor |
+| An identity for deletions | One conversation for all versions: an edit through 0.3.0 would erase them all. A count of deletions: it would erase another cluster's unrelated object with the same ID | A random incarnation ID, and one registry entry for each deleted review or checklist |
+| A copy during a deletion | Undoing the copy afterwards, which can erase one that another request has confirmed. A lock, which costs two Paxos slots for each attachment | The copy's line in the write log |
+
+## What failed
+
+The first version assumed that a blob's marker is the only one. The model-based test failed on its second seed: a restored table had a manifest without its part.
+A store adds a marker for each record that has moved, as after an outage, and the restore applied those while it withheld the blob's. They now have a value of their own, and are never merged.
+The testers' scripts passed without that fix: they take a backup first, whose hold defers every marker.
+
+The fixture of 0.3.0 showed that its merges limit a blob's marker to earlier clusters, so a restore of such an archive kept a manifest without parts. Restores now clear that limit.
+
+## Cost
+
+- In a cluster of five or more, an upload waits for its third copy, and needs three machines with free space.
+- With three stores missing or not yet restored, lists and edits get 503. They got 200 with a flag.
+- A verdict takes one Paxos slot. An edit of a table, a checklist or a file's attributes takes two, and waits up to 15 s if a node failed during one.
+- A replaced version stays on disk until 15 minutes after a backup. A backup that stalls for that long fails.
+- Each deleted review or checklist leaves a registry entry of about 100 bytes.
+
+## Limits
+
+- The markers of edits that 0.3.0 made name no successor, so its survivors and archives can still erase an edited object.
+- A new version of a synced file has its own ID. If one cluster deletes the file and the other replaces it, a merge has the new version. The same holds for a copy that the other cluster has attached.
+- If the old cluster erased a matter, and the new one changed the attributes of one of its files, a merge leaves that file listed as damaged.
+- A lost part is found when it is read: a file's text by each node's index, and its bytes by a download.

@@ -1,0 +1,105 @@
+#include "restore/file_index.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/listed_metadata.h"
+#include "cluster/replication/deletion_markers.h"
+#include "plan/record.h"
+
+namespace seqsplit {
+namespace {
+
+using nlohmann::json;
+using Role = FileIndex::RecordRole;
+
+constexpr const char* kPrincipal = "vs_1/files";
+
+std::string FormatMarkerKey(const std::string& blob_id) {
+  return FormatConversationKey(kPrincipal, HashConversation(blob_id));
+}
+
+class FileIndexTest : public testing::Test {
+ protected:
+  void AddRecord(const std::string& blob_id, const std::string& response_id,
+                 const wire::ResponseHeader& header) {
+    wire::RecordCopy record;
+    record.mutable_metadata()->set_response_id(response_id);
+    record.mutable_metadata()->set_principal(kPrincipal);
+    record.mutable_metadata()->set_conversation_hash(HashConversation(blob_id));
+    record.set_header(header.SerializeAsString());
+    index_.AddRecord(record);
+  }
+
+  void AddManifest(const std::string& blob_id) {
+    json metadata;
+    metadata["metadata"]["file"] = {{"name", blob_id}, {"text_part_ids", {blob_id + "/part"}}};
+    wire::ResponseHeader header;
+    header.set_api_metadata(metadata.dump());
+    AddRecord(blob_id, blob_id + "/manifest", header);
+  }
+
+  void AddPart(const std::string& blob_id) {
+    wire::ResponseHeader header;
+    header.set_blob_part("text");
+    AddRecord(blob_id, blob_id + "/part", header);
+  }
+
+  void AddFile(const std::string& blob_id) {
+    AddManifest(blob_id);
+    AddPart(blob_id);
+  }
+
+  // An empty `successor_id` makes it a person's deletion.
+  void AddMarker(const std::string& blob_id, const std::string& successor_id) {
+    wire::CatalogEntry marker;
+    marker.set_kind(wire::CatalogEntry::DELETION);
+    marker.set_key(FormatMarkerKey(blob_id));
+    if (!successor_id.empty()) AppendSuccessor(HashConversation(successor_id), marker);
+    index_.AddEntries({&marker, 1});
+  }
+
+  FileIndex index_;
+};
+
+TEST_F(FileIndexTest, FileIsWholeOnlyWithItsManifestAndParts) {
+  AddFile("whole");
+  AddManifest("manifest only");
+  AddPart("part only");
+  EXPECT_EQ(index_.ClassifyRecord("whole/manifest"), Role::kManifest);
+  EXPECT_EQ(index_.ClassifyRecord("whole/part"), Role::kOrdinary);
+  EXPECT_EQ(index_.ClassifyRecord("manifest only/manifest"), Role::kPartial);
+  EXPECT_EQ(index_.ClassifyRecord("part only/part"), Role::kPartial);
+  EXPECT_EQ(index_.DescribeFile("manifest only/manifest"), R"(the file "manifest only" of vs_1)");
+}
+
+TEST_F(FileIndexTest, LastWholeVersionOutlastsItsMarker) {
+  AddFile("1");
+  AddFile("3");
+  AddManifest("4");
+  for (int version = 1; version <= 4; ++version)
+    AddMarker(std::to_string(version), std::to_string(version + 1));
+  EXPECT_EQ(index_.ClassifyRecord("1/manifest"), Role::kReplaced);
+  EXPECT_TRUE(index_.IsReplacementApplicable(FormatMarkerKey("2")));
+  EXPECT_EQ(index_.ClassifyRecord("3/manifest"), Role::kManifest);
+  EXPECT_FALSE(index_.IsReplacementApplicable(FormatMarkerKey("3")));
+}
+
+TEST_F(FileIndexTest, DeletionCoversEveryEarlierVersion) {
+  constexpr int kVersionCount = 100'000;
+  AddFile("0");
+  for (int version = 0; version < kVersionCount; ++version)
+    AddMarker(std::to_string(version), std::to_string(version + 1));
+  AddMarker(std::to_string(kVersionCount), "");
+  EXPECT_EQ(index_.ClassifyRecord("0/manifest"), Role::kReplaced);
+}
+
+TEST_F(FileIndexTest, MarkerOfAnInterruptedWriteErasesNoWholeCopy) {
+  AddFile("1");
+  AddMarker("1", "1");
+  EXPECT_EQ(index_.ClassifyRecord("1/manifest"), Role::kManifest);
+}
+
+}  // namespace
+}  // namespace seqsplit

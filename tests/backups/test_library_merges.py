@@ -1,0 +1,77 @@
+"""What a merge takes of matters, members and partly lost files."""
+
+import pytest
+from library_support import LibraryUser
+from review_support import MatterEditor
+
+from backups.restore_support import run_refused_restore, stop_nodes
+
+
+def restore_cluster(start_cluster, name, archive_path, *users):
+    cluster = start_cluster("--restore", archive_path, name=name, node_count=2)
+    cluster.run_command("keys", "confirm", "--all")
+    for user in users:
+        user.node = cluster.nodes[0]
+    return cluster
+
+
+def test_merges_keep_the_order_of_a_source_that_ran_after_the_restore(start_cluster, tmp_path):
+    first = start_cluster(name="first", node_count=2)
+    ana, ben = LibraryUser(first, "Ana"), LibraryUser(first, "Ben")
+    matter_id = ana.create_matter()
+    first.run_command("backup", "--output", tmp_path / "first.backup")
+    source = restore_cluster(start_cluster, "source", tmp_path / "first.backup", ana)
+    target = restore_cluster(start_cluster, "target", tmp_path / "first.backup", ben)
+    for role, expected_ids in (("read", {matter_id}), (None, set())):
+        ana.set_member(matter_id, ben, role)
+        source.run_command("backup", "--output", tmp_path / f"{role}.backup")
+        target.run_command("merge", tmp_path / f"{role}.backup")
+        assert ben.list_matter_ids() == expected_ids
+    target.run_command("merge", tmp_path / "read.backup")
+    assert ben.list_matter_ids() == set()
+
+
+def test_merge_brings_the_settings_that_the_new_cluster_has_not_changed(start_cluster, tmp_path):
+    old = start_cluster(name="old", node_count=2)
+    ana = LibraryUser(old, "Ana")
+    matter_id = ana.create_matter(expires_after={"anchor": "last_active_at", "days": 30})
+    path = f"/v1/vector_stores/{matter_id}"
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    ana.request_json("POST", path, {"name": "Old name", "expires_after": None})
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "office.backup", ana)
+    ana.request_json("POST", path, {"name": "New name"})
+    for merged_path in (old.directory, tmp_path / "office.backup"):
+        new.run_command("merge", merged_path)
+        matter = ana.request_json("GET", path)
+        assert (matter["name"], matter["expires_after"]) == ("New name", None)
+
+
+def test_survivor_adds_only_whole_files_and_names_the_others(start_cluster, tmp_path):
+    old = start_cluster(name="old", node_count=6)
+    editor = MatterEditor(LibraryUser(old, "Ana"))
+    archived_id = editor.upload_file("archived.txt", "Text")
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    # A record's third copy is on this node with a probability of 1/4.
+    survivor = old.nodes[5]
+    file_ids = [editor.upload_file(f"{index}.txt", "Text", node=old.nodes[1]) for index in range(4)]
+    for file_id in [archived_id, *file_ids]:
+        editor.set_file_state(file_id, "signed", node=survivor)
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "office.backup", editor.user)
+    warnings = new.run_command("merge", survivor.data_dir).stderr
+    files = {file["filename"]: file for file in editor.list_files()}
+    for name in ["archived.txt", *(f"{index}.txt" for index in range(4))]:
+        assert (name in files) != (f'"{name}" of {editor.matter_id} is left out' in warnings)
+    assert "archived.txt" in files
+    for file in files.values():
+        assert editor.user.download_file(file["id"]) == b"Text"
+        assert file["attributes"] == {"state": "signed"}
+
+
+@pytest.mark.parametrize("contents", [b"", bytes(4096)], ids=["empty", "zeroed"])
+def test_restore_refuses_a_directory_with_a_damaged_archive(cluster, tmp_path, contents):
+    (tmp_path / "share").mkdir()
+    cluster.run_command("backup", "--output", tmp_path / "share/seqsplit-Mon.backup")
+    (tmp_path / "share/seqsplit-Tue.backup").write_bytes(contents)
+    assert "seqsplit-Tue.backup" in run_refused_restore(tmp_path / "new", tmp_path / "share").splitlines()[-1]

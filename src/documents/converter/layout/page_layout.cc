@@ -272,9 +272,15 @@ void RaiseCenteredText(std::vector<TextRow>& rows) {
                                               &Word::box);
                  });
     };
+    // The lines of the adjacent table rows have another position in the order of drawing.
+    const auto is_drawn_earlier = [&](size_t other) {
+      return rows[other][0].draw_index < rows[index][0].draw_index;
+    };
     // The paragraph has as many lines above the text as below it.
     size_t first = index;
     while (is_beside_text(first - 1) && is_beside_text(2 * index - first + 1) &&
+           is_drawn_earlier(first - 1) == is_drawn_earlier(index - 1) &&
+           is_drawn_earlier(2 * index - first + 1) == is_drawn_earlier(index + 1) &&
            std::max(get_pitch(first), get_pitch(2 * index - first + 1)) <
                2 * pitch + kAlignmentTolerance)
       --first;

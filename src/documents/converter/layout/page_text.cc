@@ -5,6 +5,7 @@
 
 #include "documents/converter/formats.h"
 #include "documents/converter/layout/page_layout.h"
+#include "documents/converter/layout/row_labels.h"
 #include "documents/converter/layout/ruled_tables.h"
 #include "documents/converter/layout/running_text.h"
 #include "documents/converter/layout/tagged_tables.h"
@@ -101,6 +102,7 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
     for (const std::string& line : running_lines[page_index].before_body)
       sequence.AddSideText(line);
     FormatTaggedTables(*main_contents[page_index]);
+    RaiseRowLabels(*main_contents[page_index]);
     const std::vector<TextLine> lines =
         OrderLines(std::move(main_contents[page_index]->words), open_table_columns);
     AddPageLines(sequence, lines);

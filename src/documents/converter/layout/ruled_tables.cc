@@ -539,7 +539,7 @@ std::optional<RuledTable> FormatTable(std::vector<Rectangle> rules,
 std::vector<RuledTable> FormatRuledTables(PageContent& content,
                                           const std::vector<RuledTable>& previous_page_tables) {
   std::vector<RuledTable> tables;
-  for (const std::vector<Rectangle>& rules : GroupConnectedRules(std::move(content.rules))) {
+  for (const std::vector<Rectangle>& rules : GroupConnectedRules(content.rules)) {
     const auto is_field_border = [&](const Rectangle& rule) {
       return std::ranges::any_of(content.field_boxes, [&](const Rectangle& field) {
         const Rectangle box = field.GetUnion(rule);

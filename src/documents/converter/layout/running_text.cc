@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "documents/converter/layout/text_rows.h"
+#include "documents/converter/layout/table_cells.h"
 #include "documents/converter/markup.h"
 
 namespace seqsplit {
@@ -142,6 +142,46 @@ bool CanBeBodyText(const std::vector<std::vector<MarginRow>>& pages, const Margi
   }
   return row.is_outside_margin || (2 * page_count <= pages.size() &&
                                    (page_count <= kMaxBodyRepeatCount || run_count == page_count));
+}
+
+// Returns whether the lower part of `page` has no text above the bottom margin.
+bool EndsEarly(const std::vector<TextRow>& rows, const Rectangle& page) {
+  constexpr double kMinEmptyShare = 0.3;
+  return std::ranges::none_of(rows, [&](const TextRow& row) {
+    const double share = (page.bottom - row[0].box.bottom) / page.GetHeight();
+    return share > kMarginShare && share < kMinEmptyShare;
+  });
+}
+
+// Returns whether the top row `row` can be the title of each page that has it, as in a file of
+// several notes. A title interrupts no sentence. It is larger than the text, or of its size on
+// pages that start with the same word or follow a page that ends early.
+bool CanBeTitle(std::span<PageContent* const> pages,
+                const std::vector<std::vector<TextRow>>& rows_by_page,
+                const std::vector<std::vector<MarginRow>>& margins, const MarginRow& row) {
+  constexpr double kSizeTolerance = 0.03;
+  bool is_larger = true, follows_early_end = true;
+  std::set<std::string> first_words;
+  for (int index = 0; index < std::ssize(margins); ++index) {
+    const std::vector<MarginRow>& margin = margins[index];
+    const auto copy = std::ranges::find(margin, row.text, &MarginRow::text);
+    if (copy == margin.end()) continue;
+    const auto first_body_row = std::find_if_not(copy, margin.end(), [&](const MarginRow& other) {
+      return IsRunningText(margins, index, other);
+    });
+    const auto body = std::span(rows_by_page[index]).subspan(first_body_row - margin.begin());
+    if (body.empty()) continue;
+    const double size_ratio =
+        GetLargestWord(*copy->row).font_size / body[(body.size() - 1) / 2][0].font_size;
+    if (copy->full_text != row.full_text || size_ratio < 1 - kSizeTolerance ||
+        (index > 0 && StartsInLowerCase(body[0])))
+      return false;
+    is_larger &= size_ratio > 1 + kSizeTolerance;
+    follows_early_end &=
+        index == 0 || EndsEarly(rows_by_page[index - 1], pages[index - 1]->page_box);
+    first_words.insert(body[0][0].text);
+  }
+  return is_larger || follows_early_end || first_words.size() == 1;
 }
 
 // Returns a header or footer without "Page 3 of 9", or an empty string if it is only a number.
@@ -464,6 +504,7 @@ std::vector<MarginLines> ExtractRunningText(std::span<PageContent* const> pages)
                                   JoinLines(full_text), edge_distance >= kUsualMargin - 1});
       }
     }
+    std::map<std::string, bool> is_title_by_text;
     for (int index = 0; index < std::ssize(pages); ++index) {
       for (const MarginRow& row : margins[index]) {
         // A browser prints one row at each edge.
@@ -475,7 +516,10 @@ std::vector<MarginLines> ExtractRunningText(std::span<PageContent* const> pages)
         const std::string line = FormatAnnotation(is_top ? "header" : "footer", text);
         if (text.empty()) continue;
         MarginLines& lines = lines_by_page[index];
-        if (CanBeBodyText(margins, row)) {
+        const auto [title_entry, is_new] = is_title_by_text.try_emplace(row.text);
+        if (is_new && is_top && !is_browser_row)
+          title_entry->second = CanBeTitle(pages, rows_by_page, margins, row);
+        if (title_entry->second || CanBeBodyText(margins, row)) {
           (is_top ? lines.before_body : lines.after_body).push_back(text);
         } else if (written_lines.insert(line).second) {
           lines.before_body.push_back(line);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "documents/converter/layout/page_content.h"
+
+namespace seqsplit {
+
+// Moves the label of each table row up to the row's first line, if it is at the middle or bottom of
+// its cell. The values above its baseline would otherwise follow the previous row's label.
+void RaiseRowLabels(PageContent& content);
+
+}  // namespace seqsplit

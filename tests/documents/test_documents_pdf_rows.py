@@ -1,0 +1,121 @@
+"""Each value of a PDF's table follows its own label, and each page keeps its own title."""
+
+import itertools
+
+import pytest
+from document_support import (
+    build_docx,
+    build_paragraph,
+    convert,
+    draw_pdf,
+    encode_image,
+    export_with_libreoffice,
+    scan_first_page,
+)
+
+from documents.test_documents_pdf_drawing import draw_lines, read_words
+
+ROWS = [
+    ("Term", ["24 months from the start date", "Renews for 12 months at a time"]),
+    ("Notice", ["90 days for the Customer", "180 days for the Supplier", "None on default"]),
+    ("Cap", ["$250,000", "$1,000,000", "$2,000,000", "$3,000,000"]),
+    ("Deposit", ["Due on signature", "Repaid on delivery"]),
+]
+
+
+def assert_row_order(text, rows):
+    label_offsets = [text.index(label) for label, _ in rows] + [len(text)]
+    for (_, values), (begin, end) in zip(rows, itertools.pairwise(label_offsets), strict=True):
+        assert all(value in text[begin:end] for value in values), text
+
+
+def build_table(alignment, spacing_twips, has_rules, has_third_column):
+    def build_cell(texts):
+        spacing = f'<w:spacing w:before="{spacing_twips}" w:after="{spacing_twips}"/>'
+        paragraphs = "".join(build_paragraph(text, properties=spacing) for text in texts)
+        return f'<w:tc><w:tcPr><w:vAlign w:val="{alignment}"/></w:tcPr>{paragraphs}</w:tc>'
+
+    rows = "".join(
+        f"<w:tr>{build_cell([label])}{build_cell(values)}"
+        f"{build_cell([label.upper()]) * has_third_column}</w:tr>"
+        for label, values in ROWS
+    )
+    borders = '<w:insideH w:val="single" w:sz="4"/>' * has_rules
+    widths = [2000, 4500] + [2000] * has_third_column
+    grid = "".join(f'<w:gridCol w:w="{width}"/>' for width in widths)
+    return (
+        f'<w:tbl><w:tblPr><w:tblBorders>{borders}</w:tblBorders><w:tblLayout w:type="fixed"/>'
+        f"</w:tblPr><w:tblGrid>{grid}</w:tblGrid>{rows}</w:tbl>"
+    )
+
+
+def test_values_follow_a_label_at_the_middle_or_bottom_of_its_row(tmp_path):
+    cases = list(itertools.product(["center", "bottom"], [0, 120], [False, True], [False, True]))
+    paths = [tmp_path / f"{index}.docx" for index in range(len(cases))]
+    for path, case in zip(paths, cases, strict=True):
+        path.write_bytes(build_docx(build_paragraph("Schedule") + build_table(*case)))
+    for case, pdf_bytes in zip(cases, export_with_libreoffice(paths, "pdf"), strict=True):
+        rows = [(label, values + [label.upper()] * case[-1]) for label, values in ROWS]
+        assert_row_order(convert(pdf_bytes)["text"], rows)
+
+
+@pytest.mark.parametrize("is_scan", [False, True])
+def test_rules_delimit_the_rows_of_a_table_that_is_not_drawn_by_cell(is_scan):
+    rows = [ROWS[0], ROWS[1], ROWS[3]]
+
+    def paint(canvas):
+        top, texts = 720, []
+        canvas.line(60, top, 500, top)
+        for label, values in rows:
+            texts.append((72, top - 4 - 12 * len(values), label))
+            texts += [(250, top - 16 - 24 * index, value) for index, value in enumerate(values)]
+            top -= 24 * len(values)
+            canvas.line(60, top, 500, top)
+        for text in sorted(texts, key=lambda text: -text[1]):
+            canvas.drawString(*text)
+
+    pdf_bytes = draw_pdf(paint)
+    file_bytes = encode_image(scan_first_page(pdf_bytes), "PNG") if is_scan else pdf_bytes
+    assert_row_order(convert(file_bytes)["text"], rows)
+
+
+def test_labels_that_are_drawn_as_a_column_stay_below_the_heading():
+    def paint(canvas):
+        draw_lines(canvas, ["", "Roof", "Windows"])
+        draw_lines(canvas, ["Payer", "Landlord", "Tenant"], x=250)
+
+    assert "| Roof | Landlord | | Windows | Tenant |" in read_words(paint)
+
+
+def read_notes(title_size, first_lines, line_count):
+    def paint(canvas):
+        first_line = first_lines[canvas.getPageNumber() - 1]
+        canvas.setFontSize(title_size)
+        canvas.drawString(200, 795, "PROMISSORY NOTE")
+        canvas.setFontSize(12)
+        draw_lines(canvas, [first_line] + ["Interest accrues daily."] * line_count, y=760)
+
+    return convert(draw_pdf(*[paint] * len(first_lines)))["text"]
+
+
+@pytest.mark.parametrize(
+    ("title_size", "first_lines", "line_count"),
+    [
+        (16, ["Ann shall pay.", "Bob shall pay.", "Eve shall pay."], 45),
+        (12, ["Ann shall pay.", "Bob shall pay.", "Eve shall pay."], 5),
+        (12, ["Borrower Ann", "Borrower Bob", "Borrower Eve"], 45),
+    ],
+    ids=["large", "short pages", "same first word"],
+)
+def test_title_that_starts_each_page_stays_on_each(title_size, first_lines, line_count):
+    pages = read_notes(title_size, first_lines, line_count).split("\f")
+    assert [page.splitlines()[0] for page in pages] == ["PROMISSORY NOTE"] * 3
+
+
+@pytest.mark.parametrize(
+    ("title_size", "second_line"), [(9, "Bob shall pay."), (16, "and Bob shall pay.")]
+)
+def test_line_that_is_small_or_interrupts_a_sentence_is_a_header(title_size, second_line):
+    text = read_notes(title_size, ["Ann shall pay.", second_line], 5)
+    assert text.startswith("[header: PROMISSORY NOTE]")
+    assert text.count("PROMISSORY") == 1

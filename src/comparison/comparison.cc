@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <utility>
 
 #include "comparison/redline.h"
+#include "comparison/renumbering.h"
 #include "selection/tracked_changes.h"
 
 namespace seqsplit {
@@ -129,27 +129,27 @@ Result<ComparisonReport> Comparison::BuildReport() const {
   SEQSPLIT_RETURN_IF_ERROR(CheckChangeCount());
   const WordSpan old_words = old_document_.words;
   const WordSpan new_words = new_document_.words;
-  const std::vector<ChangedSegment> segments = ListChangedSegments(alignment_);
-  std::set<std::pair<uint32_t, uint32_t>> renumbered_keys;
-  for (const auto& [segment, is_label_of_move] : segments) {
-    if (segment.type == SegmentType::kRenumbered)
-      renumbered_keys.emplace(old_words[segment.range.old_begin].key,
-                              new_words[segment.range.new_begin].key);
-  }
+  const Renumbering renumbering(old_document_, new_document_, alignment_);
   ComparisonReport report{.warnings = warnings_};
-  for (const auto& [segment, is_label_of_move] : segments) {
-    if (is_label_of_move) continue;
+  for (const auto& [segment, is_label_of_move] : ListChangedSegments(alignment_)) {
     const RangePair& range = segment.range;
     const WordSpan removed = old_words.subspan(range.old_begin, range.GetOldSize());
     const WordSpan added = new_words.subspan(range.new_begin, range.GetNewSize());
     DocumentChange change{ClassifySegment(segment), JoinWords(removed), JoinWords(added),
                           LocateRange(old_document_, range.old_begin, range.old_end),
                           LocateRange(new_document_, range.new_begin, range.new_end)};
+    if (change.type == ChangeType::kRenumbered) {
+      if (!renumbering.IsRenumberedLabel(range.old_begin)) {
+        change.type = ChangeType::kReplaced;
+      } else if (is_label_of_move) {
+        continue;
+      }
+    }
     const auto follows_renumbering = [&](const ComparedWord& old_word,
                                          const ComparedWord& new_word) {
       return old_word.key == new_word.key ||
-             (old_word.is_reference && new_word.is_reference &&
-              renumbered_keys.contains({old_word.key, new_word.key}));
+             renumbering.IsRenumberedReference(&old_word - old_words.data(),
+                                               &new_word - new_words.data());
     };
     if (change.type == ChangeType::kReplaced &&
         std::ranges::equal(removed, added, follows_renumbering))

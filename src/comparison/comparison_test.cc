@@ -79,6 +79,61 @@ TEST(ComparisonTest, DistinguishesRenumberingFromChangedNumbers) {
               ElementsAre("replaced: (30) -> (60)"));
 }
 
+TEST(ComparisonTest, ReportsAValueInAnotherColumnOfARowWithAPageBreak) {
+  EXPECT_THAT(DescribeChanges("| Roof repairs | $5,000 a year | | June |",
+                              "| Roof\frepairs | | $5,000 a year | June |"),
+              ElementsAre("replaced: $5,000 a year | -> | $5,000 a year"));
+}
+
+// Returns numbered sections, of which the third has `text`.
+std::string BuildContract(std::string_view text, bool has_new_section) {
+  std::vector<std::string> sections = {"Parties. Acme and Beta agree.", "Term. It is one year.",
+                                       fmt::format("Price. It excludes tax.\n{}", text),
+                                       "Law. English law applies.", "Notices. They are written."};
+  if (has_new_section) sections.insert(sections.begin() + 1, "Audit. Buyer may inspect books.");
+  std::string contract;
+  for (size_t index = 0; index < sections.size(); ++index)
+    contract += fmt::format("{}. {}\n\n", index + 1, sections[index]);
+  return contract;
+}
+
+TEST(ComparisonTest, ChangedValueIsNeverRenumbered) {
+  for (const char* format :
+       {"Hourly rate: {} USD.", "Unit price\t{} EUR", "Users: {}. Others cost extra.",
+        "Delivery: {} MAY 2027.", "{}.5 Percent is due.\n4.4 Times.", "Pay as in Schedule {}.",
+        "Pay under Section {} of the Loan Agreement.",
+        "Pay under Sections {} and 9 (Tax) of the Lease.", "Pay under Code Section {}."}) {
+    for (const bool has_new_section : {false, true}) {
+      for (int value = 2; value < 6; ++value) {
+        const std::string old_text = fmt::format(fmt::runtime(format), value);
+        const std::string new_text = fmt::format(fmt::runtime(format), value + 1);
+        EXPECT_THAT(DescribeChanges(BuildContract(old_text, false),
+                                    BuildContract(new_text, has_new_section)),
+                    testing::Contains(testing::StartsWith(fmt::format("replaced: {}", value))))
+            << old_text;
+      }
+    }
+  }
+  EXPECT_THAT(DescribeChanges(BuildContract("Article 3 shall survive.", false),
+                              BuildContract("Article 5 shall survive.", true)),
+              testing::Contains("replaced: 3 -> 5"));
+  EXPECT_THAT(DescribeChanges("Signed by\nA. Smith\nB. Jones", "Signed by\nC. Smith\nB. Jones"),
+              ElementsAre("replaced: A -> C"));
+}
+
+TEST(ComparisonTest, ReferenceFollowsOnlyItsOwnTarget) {
+  const auto build_text = [](int number, std::string_view items) {
+    return BuildContract(fmt::format("See Section {}.", number), false) +
+           fmt::format("SCHEDULE A\n\n1. Steel bolts.\n\n{}", items);
+  };
+  EXPECT_THAT(DescribeChanges(build_text(2, "2. Brass nuts."),
+                              build_text(3, "2. Copper washers.\n\n3. Brass nuts.")),
+              ElementsAre("replaced: 2 -> 3", HasSubstr("inserted"), "renumbered: 2 -> 3"));
+  EXPECT_THAT(DescribeChanges(BuildContract("See Section 4 of this lease.", false),
+                              BuildContract("See Section 5 of this lease.", true)),
+              testing::Contains("reference_renumbered: 4 -> 5"));
+}
+
 TEST(ComparisonTest, ReportsAnEditInsideAMovedSection) {
   const std::string rent =
       " Rent. Tenant pays the rent on the first day of each month, by transfer to the account of "

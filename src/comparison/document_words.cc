@@ -95,7 +95,9 @@ void MarkSeparators(std::span<ComparedWord> words) {
   for (ComparedWord& word : words) {
     const std::string_view gap =
         previous == nullptr ? "\n" : std::string_view(previous->text.end(), word.text.begin());
-    if (previous == nullptr || gap.find_first_of("\n\f") != std::string_view::npos) {
+    // A cell can continue on the next page.
+    const bool is_in_cell = previous != nullptr && previous->is_in_table && previous->text != "|";
+    if (gap.contains('\n') || (gap.contains('\f') && !is_in_cell)) {
       const bool is_wrapped = previous != nullptr && !previous->is_in_table && word.text != "|" &&
                               !has_clause_ended &&
                               (utf8proc_islower(DecodeCharacter(word.text).code_point) != 0 ||
@@ -127,6 +129,11 @@ void MarkLabels(std::span<ComparedWord> words, const DocumentOutline& outline) {
     if (label[0] <= '9' && !is_first_child && !HasSibling(label, labels)) continue;
     const std::span<ComparedWord> heading = SelectWords(words, {begin, number.end()});
     if (heading.empty() || heading.back().is_in_table || heading.back().text != number) continue;
+    // Inside a line, a number after a colon or a tab is a value, unless it starts a list.
+    const std::string_view prefix(words.front().text.begin(), heading.front().text.begin());
+    if (heading.front().separator == Separator::kSpace && label != "1" &&
+        (prefix.ends_with(": ") || prefix.ends_with('\t')))
+      continue;
     heading.front().starts_clause = heading.back().is_label = true;
     if (heading.front().separator == Separator::kWrappedLine)
       heading.front().separator = Separator::kParagraph;
@@ -193,6 +200,23 @@ void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view te
                 [&](const ComparedWord& word) { return notation.contains(word.text.begin()); });
 }
 
+// Returns whether `reference`, a view of `text`, can name a part of another document, as in
+// "Section 2 of the Loan Agreement" and "Code Section 2".
+bool CanBeExternalReference(std::string_view text, std::string_view reference) {
+  constexpr size_t kMaxContextByteCount = 200;
+  static const TextPattern kAfter(
+      R"(^(?:\s?\([^()]*+\)|(?:,?\s(?:and|or|to|through|&)|,)\s(?:[A-Za-z]+\s)?\d[\d.]*+)*+,?\s++)"
+      R"((?:there(?:of|to|in)|of\s++(?!this\b|these\b|the\sAgreement\b))"
+      R"(|(?:to|in|under)\s++(?:the\s++)?+(?!Agreement\b)[A-Z]))");
+  static const TextPattern kBefore(
+      R"((?:[a-z,] [A-Z][\w']*+|Act|Code|U\.?S\.?C\.?|C\.?F\.?R\.?),?\s\z)");
+  const std::string_view before(text.begin(), reference.begin());
+  return kAfter.OccursIn(
+             std::string_view(reference.end(), text.end()).substr(0, kMaxContextByteCount)) ||
+         kBefore.OccursIn(
+             before.substr(before.size() - std::min(before.size(), kMaxContextByteCount)));
+}
+
 // A row whose cells are all empty has no meaning. Accepting a row's deletion leaves one.
 void RemoveEmptyRows(std::vector<ComparedWord>& words, std::string_view text) {
   static const TextPattern kEmptyRow(R"((?<![^\n])\f*+\|(?:[ \f]++\|)++(?![^\n]))");
@@ -211,7 +235,12 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
   MarkSeparators(words);
   MarkLabels(words, outline);
   for (const SectionReference& reference : ListSectionReferences(text)) {
-    for (ComparedWord& word : SelectWords(words, reference.text)) word.is_reference = true;
+    const WordSpan reference_words = SelectWords(words, reference.text);
+    if (!reference_words.empty() && !CanBeExternalReference(text, reference.text))
+      reference_labels[reference_words.back().text.data()] = reference.label;
+  }
+  for (const SectionStart& section : outline.GetSections()) {
+    if (!section.is_list_item) heading_labels[section.number.data()] = section.label;
   }
   MarkFootnotes(words, text);
   MarkHeadersAndFooters(words, text);

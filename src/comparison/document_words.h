@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,8 +24,7 @@ struct ComparedWord {
   Separator separator = Separator::kNone;  // From the previous word.
   DocumentPart part = DocumentPart::kBody;
   bool is_punctuation : 1 = false;
-  bool is_label : 1 = false;      // The number of a section, a list item or a footnote.
-  bool is_reference : 1 = false;  // Part of a reference to a section.
+  bool is_label : 1 = false;  // The number of a section, a list item or a footnote.
   bool is_in_table : 1 = false;
   bool starts_clause : 1 = false;  // Of a paragraph or a sentence, or after ";" or ":".
 };
@@ -45,6 +45,10 @@ struct ComparedDocument {
   const std::string text;
   const DocumentOutline outline;
   std::vector<ComparedWord> words;
+  // Labels of sections, by the start of the word that has their number. Without list items, and
+  // without references to other documents.
+  std::map<const char*, std::string> heading_labels;
+  std::map<const char*, std::string> reference_labels;
 };
 
 // Returns the text of `words` with single spaces, and a line break between paragraphs.

@@ -123,8 +123,23 @@ class EditAligner {
     return positions;
   }
 
+  // The shortest diff of a value that changes its column has only cell borders.
+  bool MovesToAnotherColumn(const RangePair& first, const RangePair& second,
+                            WordSpan common) const {
+    const auto is_border = [](const ComparedWord& word) { return word.text == "|"; };
+    const auto has_only_borders = [&](const RangePair& edit) {
+      return std::ranges::all_of(old_words_.subspan(edit.old_begin, edit.GetOldSize()),
+                                 is_border) &&
+             std::ranges::all_of(new_words_.subspan(edit.new_begin, edit.GetNewSize()), is_border);
+    };
+    return first.GetOldSize() == second.GetNewSize() && first.GetNewSize() == second.GetOldSize() &&
+           has_only_borders(first) && has_only_borders(second) &&
+           std::ranges::count(common, Separator::kParagraph, &ComparedWord::separator) == 0;
+  }
+
   bool AreJoinable(const RangePair& first, const RangePair& second, size_t max_word_count) const {
     const WordSpan common = new_words_.subspan(first.new_end, second.new_begin - first.new_end);
+    if (MovesToAnotherColumn(first, second, common)) return true;
     if (common.size() > 2 * max_word_count) return false;
     const auto get_size = [](const RangePair& edit) {
       return std::max(edit.GetOldSize(), edit.GetNewSize());

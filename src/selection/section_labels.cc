@@ -14,17 +14,6 @@ namespace {
 constexpr char kSectionWord[] = "(?i:(?:sub-?)?(?:sections?|clauses?|paragraphs?)|articles?|§)";
 constexpr char kAttachmentWord[] = "(?i:exhibit|schedule|annex|appendix|attachment)";
 
-int ParseRomanNumeral(std::string_view numeral) {
-  int total = 0;
-  int previous_value = 0;
-  for (const char letter : numeral) {
-    const int value = letter == 'I' ? 1 : letter == 'V' ? 5 : 10;
-    total += value > previous_value ? value - 2 * previous_value : value;
-    previous_value = value;
-  }
-  return total;
-}
-
 // `attachment_word` is empty for a section.
 std::string FormatLabel(std::string_view attachment_word, std::string_view number) {
   if (number.ends_with('.')) number.remove_suffix(1);
@@ -56,16 +45,32 @@ std::vector<int> ParseLabelComponents(std::string_view label) {
 
 }  // namespace
 
+int ParseRomanNumeral(std::string_view numeral) {
+  int total = 0;
+  int previous_value = 0;
+  for (const char letter : numeral) {
+    const int value = letter == 'I' ? 1 : letter == 'V' ? 5 : 10;
+    total += value > previous_value ? value - 2 * previous_value : value;
+    previous_value = value;
+  }
+  return total;
+}
+
 std::optional<std::string> ParseHeading(std::string_view text) {
   static const TextPattern kHeading(
       std::string(
           R"(^(?|()(?:(?:Section|SECTION|Clause|CLAUSE)\s+)?)"
           R"((\d{1,2}(?:\.\d{1,2}){1,3}(?:[A-Z]\b)?\.?|\d{1,2}\.|\d{1,2}(?=[ \t]+[A-Z]{3})))"
+          R"((?!\s+(?:USD|EUR|GBP|CAD|AUD|CHF|DAYS?|WEEKS?|MONTHS?|YEARS?|[A-Z]{3,9},? (?:19|20)\d\d)\b))"
           R"((?:\s|\xC2\xA0)*(?=(?:["(]|“)?[A-Z]|\([a-z]\)))"
           R"(|()(?:ARTICLE|Article)\s+([IVX]+|\d{1,2})\b|()") +
       kAttachmentWord + R"()\s+(?:"|“)?([A-Z]|[IVX]+|\d{1,2}(?:\.\d+)?)\b(?!(?:"|”)?,? +[a-z])))");
+  // A sentence can start with a reference, as in "Article 3 shall survive".
+  static const TextPattern kReference(
+      R"(^(?:Article|Section|Clause|Exhibit|Schedule|Annex|Appendix|Attachment) [\w.]++)"
+      R"((?:\(\w{1,4}\))*+(?: \([A-Z][^()\n]{1,80}+\))?+,? [a-z]{2})");
   const auto match = kHeading.FindFirstMatch(text);
-  if (!match) return std::nullopt;
+  if (!match || kReference.OccursIn(text)) return std::nullopt;
   return FormatLabel((*match)[1], (*match)[2]);
 }
 

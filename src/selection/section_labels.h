@@ -11,6 +11,9 @@
 
 namespace seqsplit {
 
+// `numeral` has only the letters I, V and X.
+int ParseRomanNumeral(std::string_view numeral);
+
 // Returns the label of the heading that `text` starts with.
 std::optional<std::string> ParseHeading(std::string_view text);
 

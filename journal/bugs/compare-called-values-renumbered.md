@@ -1,0 +1,16 @@
+# `compare` missed a value in another column, and called new values renumbered
+
+**Found by** the comparisons tester. $5,000 moved from the landlord's column to the tenant's, in a row with a page break, and no change was listed.
+"Hourly rate: 12 USD" to 15 was `renumbered`. "Schedule 2" to "Schedule 3" followed the renumbering of the unrelated section 2.
+
+**Causes.** A page break ended a table row, so its borders counted as layout. Any number with a sibling anywhere was a label. One set of pairs of numbers served every reference.
+
+**Fix.** Only a line break ends a row, and a value in another column is one change that shows the value. Labels form sequences of consecutive numbers. A label is `renumbered` only if its sequence starts with the same number in both versions,
+and an item was inserted, deleted or moved before it: a value starts its own sequence, so that start changes with it. A reference has the type only if every heading that it can name became the heading that it names now,
+and no other document's name is beside it. "Article 3 shall" and "12 USD" are no headings, for citations and locations too.
+
+**Cost.** After a gap in a list's numbers, or a heading that is not recognised, true renumberings are `replaced`.
+
+**A wrong test.** Its first version expected `replaced` for "Article 3 shall survive" to "Article 4" after a new section, which does follow the renumbering.
+
+**Tests.** `src/comparison/comparison_test.cc`.

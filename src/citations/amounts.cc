@@ -17,7 +17,9 @@ constexpr char kDigitGroup[] = R"((?:(?:[ ']|’|\xC2\xA0|\xE2\x80[\x89\xAF])\d{
 constexpr char kTimeUnit[] =
     R"((?i:(?: +|\r?\n(?-i:(?=[a-z])))(?:business |calendar |working )?(?:hour|day|week|month|year)s|-(?:hour|day))\b)";
 constexpr char kMinus[] = "(?:-|−|–)";
-constexpr char kSymbol[] = R"((?:(?:\b(?:U\.?S\.?|[A-Z]{1,3}))?\$|€|(?:\bE)?£))";
+constexpr char kSymbol[] =
+    R"((?:(?:\b(?:(?:U\.?S\.?|Cdn\.?|Can|Aus|Mex|HK|NZ|NT|SG|AU|CA|CDN|USD|CAD|AUD|NZD|HKD|SGD|MXN))"
+    R"( ?|[A-Z]{1,3}))?\$|€|(?:\bE)?£))";
 constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|MXN|EUR|GBP)(?![A-Za-z])))";
 constexpr char kName[] = R"((?i:(?:U\.?S\.? )?dollars?|euros?|pounds? sterling)\b)";
 // What follows a number and changes its value, besides a magnitude. It is compared as text.
@@ -71,7 +73,8 @@ std::string NormalizeNumber(std::string_view number, int exponent) {
 }
 
 void SetCurrency(std::string_view currency, Amount& amount) {
-  const std::string name = boost::erase_all_copy(boost::to_upper_copy(std::string(currency)), ".");
+  std::string name = boost::erase_all_copy(boost::to_upper_copy(std::string(currency)), ".");
+  boost::replace_last(name, " $", "$");
   const bool is_euro = name == "€" || name.starts_with("EUR");
   const bool is_pound = name == "£" || name == "GBP" || name.starts_with("POUND");
   amount.value = is_euro ? "€" : is_pound ? "£" : "$";
@@ -79,10 +82,18 @@ void SetCurrency(std::string_view currency, Amount& amount) {
     amount.value = name;
   } else if (!is_euro && !is_pound && name != "$" && !name.starts_with("DOLLAR")) {
     static const std::map<std::string, std::string> kCountryCodes = {
+        {"CDN$", "CA"},      {"CDN", "CA"},       {"MEX$", "MX"},
         {"C$", "CA"},        {"A$", "AU"},        {"S$", "SG"},
         {"SINGAPORE", "SG"}, {"HONG KONG", "HK"}, {"NEW ZEALAND", "NZ"}};
     amount.country = kCountryCodes.contains(name) ? kCountryCodes.at(name) : name.substr(0, 2);
   }
+}
+
+// Accounts write a loss as "$(5)", and in a table also as "($5)", which in prose repeats an amount.
+bool IsInLossParentheses(std::string_view text, std::string_view amount) {
+  const std::string_view before(text.begin(), amount.begin());
+  return amount.contains('(') || ((before.ends_with("| (") || before.ends_with("\t(")) &&
+                                  std::string_view(amount.end(), text.end()).starts_with(')'));
 }
 
 }  // namespace
@@ -111,19 +122,19 @@ std::vector<Amount> ListAmounts(std::string_view text) {
                   kDigitGroup, kTimeUnit);
   // The groups are the currency before the number, the number, its magnitude and the currency after
   // it. A draft has brackets around a number, and a table can have the symbol in a cell of its own.
-  static const TextPattern kAmount(
-      fmt::format(R"((?:{0})?(?:({1}|{2})(?:{3}|[|\[(*]){{0,4}}(?:{7})?|(?<![\w.,]))({4})\]?({5})?)"
-                  R"((?(1)|(?:{3}{{0,2}}(?={6})|(?!\n){3})?({1}(?!{3}?\d)|{2}(?!{3}?\d)|{6})))",
-                  kSign, kSymbol, kCode, kSpace, kNumber, kMagnitude, kName, kMinus));
+  static const TextPattern kAmount(fmt::format(
+      R"((?:{0})?(?:({1}|{2})(?:{3}|[|\[(*]){{0,4}}(?:{7})?|(?<![\w.,]))({4})(?:\]|\)(?={5}))?({5})?)"
+      R"((?(1)|(?:{3}{{0,2}}(?={6})|(?!\n){3})?({1}(?!{3}?\d)|{2}(?!{3}?\d)|{6})))",
+      kSign, kSymbol, kCode, kSpace, kNumber, kMagnitude, kName, kMinus));
   static const TextPattern kNegative(fmt::format(R"(^[^\d]*{})", kMinus));
   // In "$2 to 3 million", the magnitude can apply to both numbers.
   static const TextPattern kRangeEnd(fmt::format(R"(^(?: ?{0}\s*|\s+(?:to|and|or)\s+){1}?{2}({3}))",
                                                  kMinus, kSymbol, kNumber, kMagnitude));
   static const TextPattern kSuffix(fmt::format("^{}(?:{})?", kUnparsedSuffix, kMagnitude));
-  static const TextPattern kDollarCode(
-      fmt::format(R"(^{0}?\(?(?:in )?(?!EUR|GBP)({1}(?! ?\$?\d)|U\.?S\.?(?= [Dd]ollars))"
-                  R"(|Canadian|Australian|(?:New Zealand|Hong Kong|Singapore)(?= [Dd]ollars)))",
-                  kSpace, kCode));
+  static const TextPattern kDollarCode(fmt::format(
+      R"(^{0}?\(?(?:in )?(?!EUR|GBP)({1}(?! ?\$?\d)|U\.?S\.?(?= [Dd]ollars))"
+      R"(|Cdn\b|Canadian|Australian|(?:New Zealand|Hong Kong|Singapore)(?= [Dd]ollars)))",
+      kSpace, kCode));
   static const TextPattern kSpaces(kSpace);
   std::vector<Amount> amounts;
   for (const auto& [whole, prefix, number, magnitude, suffix] : kAmount.FindAllMatches(text)) {
@@ -135,7 +146,7 @@ std::vector<Amount> ListAmounts(std::string_view text) {
     SetCurrency(code ? (*code)[1] : prefix.empty() ? suffix : prefix, amount);
     amount.is_ambiguous = HasAmbiguousSeparator(number, amount.value == "€");
     amount.spelling = fmt::to_string(fmt::join(kSpaces.SplitText(number), " "));
-    if (kNegative.OccursIn(whole)) amount.value += '-';
+    if (kNegative.OccursIn(whole) || IsInLossParentheses(text, whole)) amount.value += '-';
     amount.value += NormalizeNumber(number, GetMagnitudeExponent(magnitude));
     if (const auto unparsed = kSuffix.FindFirstMatch(rest)) amount.value += (*unparsed)[0];
     if (!magnitude.empty() || number.contains(',')) continue;

@@ -19,11 +19,14 @@ constexpr size_t kMaxLocationCount = 48;
 
 class CitationLookup {
  public:
-  CitationLookup(std::span<const std::string_view> documents,
-                 std::span<const std::string_view> questions) {
-    for (const std::string_view text : documents)
-      documents_.emplace_back(text, TextOrigin::kDocument);
-    for (const std::string_view text : questions)
+  CitationLookup(std::span<const std::string_view> documents, const CitationContext& context) {
+    for (const std::string_view text : documents) {
+      const bool has_excerpts =
+          text.begin() >= context.excerpts.begin() && text.begin() < context.excerpts.end();
+      documents_.emplace_back(text, TextOrigin::kDocument,
+                              has_excerpts ? context.excerpt_pages : std::span<const PageStart>());
+    }
+    for (const std::string_view text : context.questions)
       questions_.emplace_back(text, TextOrigin::kQuestion);
   }
 
@@ -134,7 +137,7 @@ std::vector<Citation> CheckCitations(std::string_view answer,
     });
     if (!overlaps) citations.push_back(citation);
   };
-  CitationLookup lookup(documents, context.questions);
+  CitationLookup lookup(documents, context);
   for (const TextPattern::Match& quotation : kQuotation.FindAllMatches(answer)) {
     if (!ListFragments(quotation[1]).empty()) add_citation(lookup.FindQuotation(quotation[1]));
   }

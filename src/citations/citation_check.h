@@ -26,6 +26,9 @@ struct CitationContext {
   std::span<const std::string_view> questions;  // The user's text outside the documents.
   std::string_view
       best_passage;  // For the last question. A view of the documents' string, or empty.
+  // The part of that string with a search's excerpts, and their pages.
+  std::string_view excerpts = {};
+  std::span<const PageStart> excerpt_pages = {};
 };
 
 // Looks up the quotations, sections, amounts and pages of `answer` in `documents`, and returns them

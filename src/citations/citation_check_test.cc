@@ -273,5 +273,25 @@ TEST(CitationCheckTest, VeryLongDottedNumberIsNoSection) {
   EXPECT_FALSE(IsFound("Section 1.1.1", line));
 }
 
+TEST(CitationSignsTest, SignsSymbolsAndCurrenciesCount) {
+  const std::array<std::string_view, 3> cases[] = {
+      {"Net income was $(450,000).", "-$450,000", "$450,000"},
+      {"| Net income | $ | (450,000 | ) |", "-$450,000", "$450,000"},
+      {"| Net income | ($450,000) |", "-$450,000", "$450,000"},
+      {"Net income was $(1.2) million.", "-$1.2 million", "$1.2 million"},
+      {"Net income was $(450).", "“was $(450)”", "“was $450”"},
+      {"Pay five dollars ($5).", "$5", "-$5"},
+      {"Growth was (5)% in all.", "“Growth was -5%”", "“Growth was 5%”"},
+      {"| Training | ✗ |", "“Training ✗”", "“Training ✓”"},
+      {"The fee is Cdn$5,000.", "C$5,000", "US$5,000"},
+      {"The fee is HK $5,000.", "HK$5,000", "US$5,000"},
+      {"Lease\n\n1. Fees. Hourly rate: 12 USD.", "Section 1", "Section 12"},
+      {"Lease\n\n1. Fees. Users: 12. Others cost extra.", "Section 1", "Section 12"}};
+  for (const auto& [document, true_answer, false_answer] : cases) {
+    EXPECT_NE(CheckCitations(true_answer, {&document, 1}).at(0).match, "") << document;
+    EXPECT_EQ(CheckCitations(false_answer, {&document, 1}).at(0).match, "") << document;
+  }
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -34,6 +34,13 @@ bool HasHeading(std::string_view text, const std::string& label) {
 
 }  // namespace
 
+void AppendPageStarts(std::string_view text, int page, std::vector<PageStart>& page_starts) {
+  page_starts.push_back({text.begin(), page});
+  for (const char& byte : text) {
+    if (byte == '\f') page_starts.push_back({&byte + 1, ++page});
+  }
+}
+
 DocumentIndex::DocumentIndex(std::string text, std::string_view document)
     : document_(document), text_(std::move(text)), words_(ListTextWords(text_)), sections_(text_) {
   const CompactText amount_text = RemovePadding(text_, document);
@@ -75,8 +82,12 @@ bool DocumentIndex::HasTitle(std::string_view title) const {
   return !FindFragments(opening, ListFragments(title)).empty();
 }
 
-CitedDocument::CitedDocument(std::string_view text, TextOrigin origin)
-    : text_(text), origin_(origin) {
+CitedDocument::CitedDocument(std::string_view text, TextOrigin origin,
+                             std::span<const PageStart> page_starts)
+    : text_(text),
+      origin_(origin),
+      page_starts_(page_starts.begin(), page_starts.end()),
+      has_page_breaks_(!page_starts.empty() || text.contains('\f')) {
   static const TextPattern kLabel(R"(^\s*(?:Document|File)(?: \d+)?: (.{1,1024}?)\r?\n)");
   static const TextPattern kMarkup(R"(\[(?:deleted: |inserted: |comment))");
   const auto label = kLabel.FindFirstMatch(text);
@@ -84,9 +95,7 @@ CitedDocument::CitedDocument(std::string_view text, TextOrigin origin)
   const size_t title_offset = text.find_first_not_of(" \t\r\n\f", label ? (*label)[0].size() : 0);
   title_end_ = text.substr(0, text.find_first_of(".\n\f", title_offset)).end();
   has_markup_ = kMarkup.OccursIn(text);
-  for (const char& byte : text) {
-    if (byte == '\f') page_breaks_.push_back(&byte);
-  }
+  if (page_starts.empty()) AppendPageStarts(text, 1, page_starts_);
 }
 
 std::vector<TextLocation> CitedDocument::FindLocations(std::string_view citation,
@@ -134,16 +143,15 @@ std::optional<TextLocation> CitedDocument::LocateMatch(std::string_view match) c
   const std::string_view text = IntersectViews(text_, match);
   if (text.empty()) return std::nullopt;
   const auto get_page = [&](const char* byte) {
-    return 1 +
-           static_cast<int>(std::ranges::lower_bound(page_breaks_, byte) - page_breaks_.begin());
+    return std::prev(std::ranges::upper_bound(page_starts_, byte, {}, &PageStart::begin))->page;
   };
   return TextLocation{.text = text,
                       .origin = origin_,
                       .file_name = file_name_,
-                      .has_page_breaks = !page_breaks_.empty(),
+                      .has_page_breaks = has_page_breaks_ && get_page(text.begin()) > 0,
                       .is_in_title = text.end() <= title_end_,
                       .first_page = get_page(text.begin()),
-                      .last_page = get_page(text.end())};
+                      .last_page = get_page(text.end() - 1)};
 }
 
 std::string_view IntersectViews(std::string_view left, std::string_view right) {

@@ -26,6 +26,14 @@ struct TextLocation {
   int last_page = 1;
 };
 
+struct PageStart {
+  const char* begin = nullptr;
+  int page = 0;  // 0 if it is unknown.
+};
+
+// Appends the pages of `text`, which starts on `page`.
+void AppendPageStarts(std::string_view text, int page, std::vector<PageStart>& page_starts);
+
 // One version of a document's text. Each function returns views of the document.
 class DocumentIndex {
  public:
@@ -58,8 +66,10 @@ using MatchFinder = std::function<DocumentIndex::Matches(const DocumentIndex&)>;
 // A document or a question in which citations are looked up. Not thread-safe.
 class CitedDocument {
  public:
-  // `origin` is kDocument or kQuestion.
-  CitedDocument(std::string_view text, TextOrigin origin);
+  // `origin` is kDocument or kQuestion. `page_starts`, in text order, give the pages of a document
+  // that has only excerpts; the first is not after the start of `text`.
+  CitedDocument(std::string_view text, TextOrigin origin,
+                std::span<const PageStart> page_starts = {});
 
   // Returns one match for each page, up to a limit: those in the current text, or else those in
   // comments, or else those in the text before its tracked changes. `citation` can quote the
@@ -78,7 +88,8 @@ class CitedDocument {
   TextOrigin origin_;
   std::string_view file_name_;
   const char* title_end_ = nullptr;
-  std::vector<const char*> page_breaks_;
+  std::vector<PageStart> page_starts_;
+  bool has_page_breaks_ = false;
   bool has_markup_ = false;
   // Each is built for its first search.
   std::optional<DocumentIndex> current_index_;

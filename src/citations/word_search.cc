@@ -13,12 +13,27 @@ namespace {
 constexpr size_t kMaxOmittedWordCount = 300;
 
 constexpr std::u32string_view kMinusKey = U"-";
-constexpr std::u32string_view kSigns = U"%‰<>≤≥≠≈±+×÷☐☑☒";
+// Any other symbol is a word.
+constexpr std::u32string_view kDecorations = U"|−⁄®™©●○▪◦■◆◇►▶➢➤─│\uFFFD";
 // Between two digits, these make a fraction, a date, a ratio or a time.
 constexpr std::u32string_view kNumberSeparators = U"/⁄:";
 
 bool StartsWithDigit(std::string_view text) {
   return !text.empty() && text[0] >= '0' && text[0] <= '9';
+}
+
+bool IsSign(char32_t code_point, utf8proc_category_t category) {
+  return code_point == '%' || code_point == U'‰' ||
+         ((category == UTF8PROC_CATEGORY_SM || category == UTF8PROC_CATEGORY_SO) &&
+          !kDecorations.contains(code_point));
+}
+
+// Returns whether the "(" between `before` and `after` marks a negative number: "$(5)" or "(5)%".
+bool OpensLoss(std::string_view before, std::string_view after) {
+  static const TextPattern kPercentage(R"(^[\d.,]{1,20}+[ |]{0,3}\)[ |]{0,3}%)");
+  before = before.substr(0, before.find_last_not_of(" |") + 1);
+  return StartsWithDigit(after) && (before.ends_with('$') || before.ends_with("€") ||
+                                    before.ends_with("£") || kPercentage.OccursIn(after));
 }
 
 // `rest` follows the character, which follows no letter or digit.
@@ -93,7 +108,8 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
                               std::ssize(rest), &code_point));
       const utf8proc_category_t category = utf8proc_category(code_point);
       const std::string_view after = rest.substr(byte_count);
-      const bool is_minus = !follows_term && IsMinusSign(code_point, after);
+      const bool is_minus = (!follows_term && IsMinusSign(code_point, after)) ||
+                            (code_point == '(' && OpensLoss({text.begin(), rest.begin()}, after));
       const bool separates_digits = is_in_word && StartsWithDigit(words.back().source) &&
                                     StartsWithDigit(after) &&
                                     kNumberSeparators.contains(static_cast<char32_t>(code_point));
@@ -104,8 +120,7 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
           (code_point == '.' && !follows_term && StartsWithDigit(after));
       if (joins_word || is_minus || category == UTF8PROC_CATEGORY_LO ||
           category == UTF8PROC_CATEGORY_NO || category == UTF8PROC_CATEGORY_SC ||
-          category == UTF8PROC_CATEGORY_NL || separates_digits ||
-          kSigns.contains(static_cast<char32_t>(code_point))) {
+          category == UTF8PROC_CATEGORY_NL || separates_digits || IsSign(code_point, category)) {
         if (!joins_word || !is_in_word) words.push_back({.key = {}, .source = rest});
         words.back().key +=
             is_minus ? kMinusKey[0] : static_cast<char32_t>(utf8proc_tolower(code_point));

@@ -175,6 +175,8 @@ void SearchService::ReadPassages(SearchResult& result) {
       for (SearchHit& hit : result.hits) {
         if (hit.file != files[index] || !text || hit.end > text->text.size()) continue;
         hit.text = text->text.substr(hit.begin, hit.end - hit.begin);
+        const std::string_view prefix = std::string_view(text->text).substr(0, hit.begin);
+        hit.leading_space = prefix.substr(prefix.find_last_not_of(" \t\n\f") + 1);
         for (const TypedRange& range : text->ranges)
           hit.page_number += range.type == TextRangeType::kPage && range.begin <= hit.begin;
       }

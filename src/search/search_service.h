@@ -32,6 +32,7 @@ struct SearchHit {
   double score = 0;  // From 0 to 1.
   int page_number = 0;
   std::string text;
+  std::string leading_space;  // The white space before `text`.
 };
 
 struct SearchResult {

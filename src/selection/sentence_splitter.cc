@@ -99,6 +99,11 @@ void ClassifyBoundary(std::string_view document, std::span<const Word> words, Wo
         ((follows_blank_line && !IsLowerCase(previous[0])) || !ContinuesCitation(previous));
   }
   auto label = ParseHeading({word.source.begin(), document.end()});
+  // A value follows a colon in its line, as in "Users: 5. Others cost extra".
+  if (label && !words.empty() && words.back().text.ends_with(':') && *label != "1" &&
+      !label->contains('.') && !IsUpperCase(word.text[0]) &&
+      std::string_view(words.back().source.end(), word.source.begin()) == " ")
+    allows_heading = false;
   if (label && (allows_heading || IsRunInHeading(words.back(), word, *label))) {
     word.boundary = Boundary::kHeading;
     word.section_label = *label;

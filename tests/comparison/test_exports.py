@@ -7,7 +7,7 @@ import re
 from xml.etree import ElementTree
 
 import pytest
-from document_support import convert, export_with_libreoffice
+from document_support import build_annotated_docx, convert, export_with_libreoffice
 from local_cluster import wait_until
 
 FORMULAS = ["=1+1", "+1+1", "-1+1", "@SUM(A1)", '=HYPERLINK("#A1","x")']
@@ -121,3 +121,14 @@ def test_page_saves_and_copies_an_answer_with_its_formatting(page, staff_key, tm
     page.find(".copy").click()
     html = wait_until(lambda: page.browser.execute_script(READ_CLIPBOARD_SCRIPT))
     assert re.search("<strong[^>]*>not</strong>", html) and "<table" in html
+
+
+def test_word_export_of_a_follow_up_has_the_files_warnings(page, staff_key, tmp_path):
+    page.find("textarea")
+    page.drop_file("lease.docx", build_annotated_docx("The fee is [deleted: $7] $9."))
+    page.find(".attachments .warning")
+    for count, question in enumerate(["What is the fee?", "Why?"], 1):
+        page.ask_question(question, token_count=4)
+        page.wait_for_answers(count)
+    path = page.download_file(".turn:nth-child(2) .save-docx", tmp_path / "lease answer.docx")
+    assert "The file is a redline" in convert(path.read_bytes())["text"]

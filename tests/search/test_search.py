@@ -191,6 +191,42 @@ def test_file_search_reads_the_passages_of_the_last_question_only(cluster, ana):
     assert short.output[0].queries == [f"{question} Why?"]
 
 
+def force_search_answer(user, question, answer):
+    """Returns the response, and its checked citations."""
+    body = user.build_question(question, max_output_tokens=300)
+    body["tools"][0]["max_num_results"] = 8
+    body["text"] = {"format": {"type": "json_schema", "name": "a", "schema": {"const": answer}}}
+    response = user.client.responses.create(**body)
+    return response, user.request_json("GET", f"/v1/records/{response.id}/sources")["citations"]
+
+
+def test_file_search_reads_hits_unchanged_and_cites_whole_names(ben):
+    table = "Tenant\tPaid\tOverdue\nBeta\t\t1100"
+    for name in ["lease.txt", "sublease.txt", "old lease.txt"]:
+        ben.add_file(table.encode(), name)
+    answer = " It is in sublease.txt and old lease.txt, on page 1. "
+    response, citations = force_search_answer(ben, "Has Beta paid?", answer)
+    assert ben.read_prompt(response.id).count(f"[Excerpt] {table}") == 3
+    assert {hit.page for hit in response.output[0].results} == {None}
+    assert [citation["match"] for citation in citations] == [None]
+    cited_names = {item.filename for item in response.output[-1].content[0].annotations}
+    assert cited_names == {"sublease.txt", "old lease.txt"}
+
+
+def test_sources_of_a_search_answer_have_the_pages_of_the_file(ben):
+    repairs = " ".join(
+        f"The {party} repairs the {part} {'at its own cost and without delay, ' * 9}for ${cost}."
+        for party, part, cost in [("tenant", "roof", 70), ("landlord", "lift", 90)]
+    )
+    ben.add_file(f"Acme lets.\fThe term is five years.\f{repairs}".encode())
+    answer = " It is $70 on page 1. It is $90 on page 3. See “for $70. The landlord repairs”. "
+    response, citations = force_search_answer(ben, "Who repairs the roof and the lift?", answer)
+    assert [hit.page for hit in response.output[0].results].count(3) > 1
+    assert [(item["type"], item["match"] and item["match"]["page"]) for item in citations] == [
+        *[("amount", 3), ("page", None), ("amount", 3), ("page", 3), ("quotation", 3)]
+    ]
+
+
 def test_file_search_streams_and_resumes(ana):
     with ana.client.responses.stream(**ana.build_question("Security deposit amount?")) as stream:
         events = list(stream)

@@ -85,6 +85,47 @@ def test_every_digit_and_sign_of_random_paragraphs_is_visible(page, staff_key):
     assert sorted(mismatches, key=lambda pair: len(pair[0]))[:5] == []
 
 
+# Returns each answer's text on the page, in the clipboard's HTML and in the blocks of a DOCX.
+OUTPUTS_SCRIPT = """
+const { renderMarkdown } = await import("/assets/markdown.js");
+const { formatClipboardHtml } = await import("/assets/export.js");
+const { convertToBlocks } = await import("/assets/export_blocks.js");
+const answer = Object.assign(document.createElement("div"), { className: "answer" });
+document.querySelector(".turns").append(answer);
+const readBlock = ({ runs, rows }) =>
+  rows?.flat().map(readBlock).join(" ") ?? runs.map(({ text }) => text).join("");
+return arguments[0].map((markdown) => {
+  answer.replaceChildren(...renderMarkdown(markdown));
+  const texts = [answer.innerText, convertToBlocks(answer).map(readBlock).join(" ")];
+  const html = formatClipboardHtml(markdown).replace(/<\\/?(?:strong|em|code|span)>/g, "");
+  return [...texts, html];
+});
+"""
+
+
+def test_page_copy_and_word_keep_words_unjoined_and_in_order(page, staff_key):
+    separators = [" ", "\n", "\n\n", "\n\n   ", "\n\n  ", "\n   ", "\n1. ", "\n\n- ", "\n   - "]
+    separators += ["\n\n     ", "\n## ", "\n```\n", "\n---\n", " | ", "\n|---|---|\n", "<br>"]
+    generator = random.Random(1)
+    words = [f"w{index}" for index in range(10)]
+    answers = [
+        "".join(
+            generator.choice(separators) + generator.choice(["{}", "{}", "**{}**"]).format(word)
+            for word in words
+        )
+        for _ in range(1000)
+    ]
+    page.find("textarea")
+    outputs = page.browser.execute_script(OUTPUTS_SCRIPT, answers)
+    mismatches = [
+        (answer, text)
+        for answer, texts in zip(answers, outputs, strict=True)
+        for text in texts
+        if re.findall(r"w\w+", text) != words
+    ]
+    assert mismatches[:3] == []
+
+
 def test_values_keep_their_signs_inside_markup(page, staff_key):
     templates = [
         "**Fee: {} net**",

@@ -272,12 +272,13 @@ def test_search_answers_a_question_over_the_matter(page, ana, lease_id):
     assert_first_line_is_marked(page)
     assert page.get_texts(".source-link strong")[0] == "lease.pdf, page 2"
     assert page.get_texts(".question")[0] == "How many bicycles may the Tenant park?"
+    assert page.find(".turn").find_element("css selector", ".no-document").get_property("hidden")
 
 
 def test_citation_of_a_search_answer_has_the_page_of_its_hit(cluster, page):
     page.browser.get(cluster.nodes[0].url)
     hits = [{"filename": f"{n}.pdf", "page": n, "text": "Rent is\n$5."} for n in (4, 7)]
-    location = {"origin": "text", "file": "7.pdf", "text": "$5"}
+    location = {"origin": "text", "file": "7.pdf", "page": 7, "text": "$5"}
     citations = [
         {"text": "$5", "answer_offset": 0, "match": location, "locations": [location]},
         {"text": "$6", "answer_offset": 6, "match": None, "locations": []},

@@ -5,6 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "api/answers/record_metadata.h"
+#include "citations/cited_document.h"
 
 namespace seqsplit {
 
@@ -16,5 +17,13 @@ nlohmann::json ListFileCitations(const RecordMetadata& metadata, std::string_vie
 
 // Removes the call's passages, if there are any, from the record's `messages`.
 void RemoveFileSearchExcerpts(const RecordMetadata& metadata, std::span<ChatMessage> messages);
+
+struct ExcerptPages {
+  std::string_view text;  // Empty without a search.
+  std::vector<PageStart> starts;
+};
+
+// `message` is the last user message, as the prompt has it. The result has views of it.
+ExcerptPages LocateExcerptPages(const RecordMetadata& metadata, std::string_view message);
 
 }  // namespace seqsplit

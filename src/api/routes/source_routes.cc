@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "api/answers/answer.h"
+#include "api/answers/file_search_call.h"
 #include "api/requests/passages.h"
 #include "api/routes/route.h"
 #include "citations/citation_check.h"
@@ -34,6 +35,7 @@ class PromptMessages {
       trimmed_line_counts_.push_back(
           location.is_rewritten ? 0 : std::ranges::count(location.literal, '\n'));
       if (message.role == "assistant") continue;
+      if (message.role == "user") last_user_message_ = messages_.back();
       const MessageParts parts = SplitPromptMessage(prompt, message, classify_lines);
       for (const MessageDocument& document : parts.documents) documents_.push_back(document.text);
       if (message.role == "user") std::ranges::copy(parts.requests, std::back_inserter(questions_));
@@ -42,6 +44,7 @@ class PromptMessages {
 
   std::span<const std::string_view> GetDocuments() const { return documents_; }
   std::span<const std::string_view> GetQuestions() const { return questions_; }
+  std::string_view GetLastUserMessage() const { return last_user_message_; }
 
   // `passage` is a view of the prompt's text. Returns an empty object if no message has it.
   json LocatePassage(std::string_view passage) const {
@@ -62,6 +65,7 @@ class PromptMessages {
       trimmed_line_counts_;  // Of each message, before what the template printed.
   std::vector<std::string_view> documents_;
   std::vector<std::string_view> questions_;
+  std::string_view last_user_message_;
 };
 
 json FormatLocation(const TextLocation& location, const PromptMessages& messages) {
@@ -73,11 +77,12 @@ json FormatLocation(const TextLocation& location, const PromptMessages& messages
 }
 
 json FormatCitations(std::string_view answer_text, const PromptMessages& messages,
-                     std::string_view best_passage) {
+                     const ExcerptPages& excerpts, std::string_view best_passage) {
   json citations = json::array();
   if (messages.GetDocuments().empty()) return citations;
-  for (const Citation& citation : CheckCitations(answer_text, messages.GetDocuments(),
-                                                 {messages.GetQuestions(), best_passage})) {
+  for (const Citation& citation :
+       CheckCitations(answer_text, messages.GetDocuments(),
+                      {messages.GetQuestions(), best_passage, excerpts.text, excerpts.starts})) {
     json match;
     json locations = json::array();
     for (const TextLocation& location : citation.locations) {
@@ -125,6 +130,8 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   RoutingOptions routing = BuildRoutingOptions(context);
   routing.forces_passages = header.selection_score() > 0;
   const PromptMessages messages(prompt, answer.GetMetadata().messages, routing.classify_lines);
+  const ExcerptPages excerpts =
+      LocateExcerptPages(answer.GetMetadata(), messages.GetLastUserMessage());
   json body = {{"object", "list"}, {"data", json::array()}};
   body.update(FormatKeptRanges(header, prompt, messages));
 
@@ -132,7 +139,7 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
   const auto selector = selection.GetSelector();
   if (!selector) {
     body["encoder_failure"] = selector.error().message;
-    body["citations"] = FormatCitations(answer.GetText(), messages, {});
+    body["citations"] = FormatCitations(answer.GetText(), messages, excerpts, {});
     return BuildJsonResponse(body);
   }
   const std::string cache_scope = context.principal.GetEmbeddingScope();
@@ -145,9 +152,16 @@ ApiResult<HttpResponse> BuildSourcesResponse(const RequestContext& context,
     if (best_passage.empty()) best_passage = prompt.GetText(range);
     json source = messages.LocatePassage(prompt.GetText(range));
     source.update({{"begin", range.begin}, {"end", range.end}, {"text", text}, {"page", page}});
+    if (const std::string_view excerpt = IntersectViews(excerpts.text, prompt.GetText(range));
+        !excerpt.empty()) {
+      const auto start = std::prev(
+          std::ranges::upper_bound(excerpts.starts, excerpt.end() - 1, {}, &PageStart::begin));
+      source["page"] = start->page;
+      if (start->page == 0) source.erase("page");
+    }
     body["data"].push_back(std::move(source));
   }
-  body["citations"] = FormatCitations(answer.GetText(), messages, best_passage);
+  body["citations"] = FormatCitations(answer.GetText(), messages, excerpts, best_passage);
   return BuildJsonResponse(body);
 }
 

@@ -1,8 +1,8 @@
 #include "api/search/file_search_tool.h"
 
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/algorithm/string/trim_all.hpp>
 #include <ranges>
+#include <utility>
 
 #include "api/library/library_access.h"
 #include "search/search_terms.h"
@@ -67,6 +67,28 @@ Result<std::string> BuildQuery(std::span<const ChatMessage> messages) {
   return query;
 }
 
+// Returns the unchanged texts of one file's `hits`, which are in text order. Adjacent ones on one
+// page are one excerpt.
+std::string JoinHits(std::span<const SearchHit> hits) {
+  constexpr size_t kMaxSpaceByteCount = 64;
+  std::string text;
+  const SearchHit* previous = nullptr;
+  for (const SearchHit& hit : hits) {
+    std::string_view space = hit.leading_space;
+    const bool is_adjacent = previous != nullptr && previous->end + space.size() == hit.begin;
+    space.remove_prefix(space.size() - std::min(space.size(), kMaxSpaceByteCount));
+    if (!is_adjacent || space.contains('\f')) {
+      if (previous != nullptr) text += '\n';
+      text += hit.file->page_count > 1 ? fmt::format("[Page {}] ", hit.page_number) : "[Excerpt] ";
+      // Tabs at the start of a line are empty cells.
+      space.remove_prefix(space.find_last_not_of('\t') + 1);
+    }
+    text.append(space).append(hit.text);
+    previous = &hit;
+  }
+  return text + '\n';
+}
+
 // Returns one document for each file of `hits`, the best first, with its passages in text order.
 ChatMessage FormatExcerpts(std::vector<SearchHit> hits) {
   ChatMessage excerpts;
@@ -75,9 +97,7 @@ ChatMessage FormatExcerpts(std::vector<SearchHit> hits) {
     const auto last = std::stable_partition(first, hits.end(),
                                             [&](const SearchHit& hit) { return hit.file == file; });
     std::ranges::sort(first, last, {}, &SearchHit::begin);
-    std::string text;
-    for (; first != last; ++first)
-      text += fmt::format("[Page {}] {}\n", first->page_number, boost::trim_all_copy(first->text));
+    const std::string text = JoinHits({std::exchange(first, last), last});
     const size_t begin = excerpts.content.size();
     excerpts.content += FormatFilePart(file->name, text);
     excerpts.file_ranges.push_back({begin, excerpts.content.size()});

@@ -119,7 +119,7 @@ json FormatSearchHit(const SearchHit& hit) {
           {"score", hit.score},
           {"attributes", json::parse(hit.file->attributes_json)},
           {"vector_store_id", hit.file->owner_id},
-          {"page", hit.page_number},
+          {"page", hit.file->page_count > 1 ? json(hit.page_number) : json()},
           {"begin", hit.begin},
           {"end", hit.end}};
 }

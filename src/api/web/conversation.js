@@ -325,7 +325,7 @@ export class Conversation {
   async #exportTurn(turn, format) {
     await this.#checks;
     const footnote = this.find(".footnote span").textContent;
-    await exportTurn(this.client, getExportTitle(this.#turns), turn, footnote, format);
+    await exportTurn(this.client, getExportTitle(this.#turns), turn, this.#listDocumentsUpTo(turn), footnote, format);
   }
 
   #readJson(path) {
@@ -405,13 +405,17 @@ export class Conversation {
     this.showNotices(createNotice("error", cause, error.message));
   }
 
+  #listDocumentsUpTo(turn) {
+    return listDocuments(this.#turns.slice(0, this.#turns.indexOf(turn) + 1));
+  }
+
   #hasDocuments(turn) {
-    return listDocuments(this.#turns.slice(0, this.#turns.indexOf(turn) + 1)).length > 0;
+    return this.#listDocumentsUpTo(turn).length > 0;
   }
 
   #createTurn(question) {
     return new Turn(question, {
-      hasDocuments: (turn) => this.#hasDocuments(turn),
+      hasDocuments: (turn) => this.#matter?.settings.usesSearch || this.#hasDocuments(turn),
       exportTurn: (turn, format) => this.#exportTurn(turn, format).catch((error) => this.showError(error)),
       // Later turns depend on an earlier answer, so only the last one is replaced.
       askAgain: (turn, ...request) => {

@@ -1,5 +1,6 @@
 // Saves a conversation as HTML, which a browser prints, an answer as DOCX, and its tables as XLSX.
 
+import { createDocumentCard } from "./attachments.js";
 import { createElement } from "./dom.js";
 import { convertToBlocks } from "./export_blocks.js";
 import { formatDate } from "./format.js";
@@ -66,8 +67,13 @@ function listTableRows(turn) {
   ];
 }
 
-/** `format` is "docx" for what exportConversation saves of the turn, or "xlsx" for its tables. */
-export function exportTurn(client, title, turn, footnote, format) {
+/**
+ * `format` is "docx" for what exportConversation saves of the turn, or "xlsx" for its tables.
+ * `documents` are those of the conversation up to the turn, whose warnings apply to it.
+ */
+export function exportTurn(client, title, { element, answer }, documents, footnote, format) {
+  const turn = { element: element.cloneNode(true), answer };
+  turn.element.querySelector(".documents").replaceChildren(...documents.map((entry) => createDocumentCard(entry)));
   const content =
     format === "xlsx"
       ? { rows: listTableRows(turn) }
@@ -84,7 +90,8 @@ export function formatClipboardHtml(markdown) {
   // The page's policy forbids copied styles, so a list marker that can be a sign becomes text.
   for (const item of element.querySelectorAll("ul > li")) {
     const marker = JSON.parse(item.style.listStyleType);
-    if (/^[-+] [\p{N}\p{Sc}]/u.test(marker + item.textContent)) item.prepend(marker);
+    const firstLine = item.firstChild?.nodeName === "P" ? item.firstChild : item;
+    if (/^[-+] (?:[(.]|[A-Z]{2,3} ?)?[\p{N}\p{Sc}]/u.test(marker + item.textContent)) firstLine.prepend(marker);
   }
   for (const child of element.querySelectorAll("[style]")) child.removeAttribute("style");
   return element.innerHTML;

@@ -15,6 +15,7 @@ class BlockBuilder {
 
   appendChildren(element, paragraphFormat = {}, runFormat = {}) {
     for (const node of element.childNodes) {
+      if (!this.#paragraph && /^\s*\n\s*$/.test(node.data ?? "")) continue; // The template's indentation.
       if (node.nodeType === Node.TEXT_NODE || node.matches("br")) {
         this.#appendRun(paragraphFormat, { ...runFormat, text: node.data ?? "\n" });
       } else {

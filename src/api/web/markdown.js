@@ -66,7 +66,11 @@ class TokenRenderer {
   #renderList({ items, ordered }) {
     let markerLength = 1;
     const elements = items.map((item) => {
-      const element = this.#renderChildren("li", item);
+      // The lexer gives each paragraph of an item the type of inline text.
+      const isText = ({ type }) => type === "text";
+      const hasParagraphs = item.tokens.filter(isText).length > 1;
+      const tokens = item.tokens.map((token) => (hasParagraphs && isText(token) ? { ...token, type: "paragraph" } : token));
+      const element = this.#renderChildren("li", { tokens });
       const marker = getListMarker(item);
       markerLength = Math.max(markerLength, marker.length);
       element.style.listStyleType = JSON.stringify(`${marker} `);

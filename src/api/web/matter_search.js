@@ -13,12 +13,12 @@ const UNMARKED_WORDS = ["and", "are", "for", "the"];
 
 /** `hit` is a result of a search or of a file_search call. */
 export function openHit(client, hit) {
-  const passage = { text: hit.text ?? hit.content[0].text, pageNumber: hit.page };
+  const passage = { text: hit.text ?? hit.content[0].text, pageNumber: hit.page ?? 1 };
   openFileViewer(client, { id: hit.file_id, name: hit.filename }, passage);
 }
 
 // The text of most other formats has no page breaks.
-export const describeHit = (hit) => getFilePath(hit) + (hit.page > 1 || isPdfName(hit.filename) ? `, page ${hit.page}` : "");
+export const describeHit = (hit) => getFilePath(hit) + (hit.page > 1 || isPdfName(hit.filename) ? `, page ${hit.page ?? 1}` : "");
 
 // The odd elements are words, and the even ones what separates them.
 const splitWords = (text) => text.split(/([\p{L}\p{N}]+)/u);

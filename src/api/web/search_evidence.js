@@ -29,12 +29,11 @@ export function createHitElements(client, hits) {
 
 /** Returns a TurnEvidence whose `citations`, from GET /v1/records/ID/sources, link to `hits`. */
 export function createSearchEvidence(client, hits, { citations }) {
-  // The prompt has only excerpts, so the page of a location is that of its hit.
-  const locateInHits = ({ origin, file, text }) => {
+  const locateInHits = ({ origin, file, page, text }) => {
     const isMatch = (hit) => text && hit.filename === file && collapseSpaces(hit.text).includes(collapseSpaces(text));
     const matches = hits.filter(isMatch);
     // A short text, such as a number, can be part of another one in a second hit.
-    return matches.length === 1 ? { origin, file, page: matches[0].page, hit: matches[0] } : { origin, file };
+    return { origin, file, page, hit: matches.length === 1 ? matches[0] : undefined };
   };
   const locatedCitations = citations.map(({ match, locations, ...citation }) => ({
     ...citation,
@@ -42,6 +41,5 @@ export function createSearchEvidence(client, hits, { citations }) {
     locations: locations.map(locateInHits),
   }));
   const viewer = { locatePassage: ({ hit }) => hit, highlightRanges() {}, openOriginal: (_, hit) => openHit(client, hit) };
-  // Here the model sees the page numbers, which the check takes for those of a whole document.
-  return new TurnEvidence({ citations: locatedCitations.filter(({ type }) => type !== "page"), data: [] }, viewer);
+  return new TurnEvidence({ citations: locatedCitations, data: [] }, viewer);
 }

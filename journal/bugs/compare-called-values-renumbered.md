@@ -13,4 +13,4 @@ and no other document's name is beside it. "Article 3 shall" and "12 USD" are no
 
 **A wrong test.** Its first version expected `replaced` for "Article 3 shall survive" to "Article 4" after a new section, which does follow the renumbering.
 
-**Tests.** `src/comparison/comparison_test.cc`.
+**Tests.** `src/comparison/comparison_test.cc`, `tests/comparison/test_planted_edits.py`.

@@ -91,6 +91,11 @@ TEST(ConstrainedSamplingTest, JoinsDigitsOnlyAcrossAGroupSeparator) {
   }
 }
 
+// See tests/known_bugs/test_known_results.py.
+TEST(ConstrainedSamplingTest, DISABLED_IntegerContinuesAfterTheOnlyPointOfAPrompt) {
+  EXPECT_EQ(SampleAnswer(kIntegerSchema, "1.250", "Die Fläche beträgt 1.250 m²."), "1250");
+}
+
 TEST(ConstrainedSamplingTest, NeverReplacesAValidNumber) {
   for (const auto& [number, prompt] : std::vector<std::array<const char*, 2>>{
            {"4.125", "Acme,4.125,36"},

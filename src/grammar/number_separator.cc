@@ -74,17 +74,6 @@ bool HasPointGroups(std::string_view number) {
   return groups.empty();
 }
 
-// Returns whether `prompt` has a number such as 12.500,00 or 1.250.000, or an amount such as
-// 80,50 € or 1.250 €.
-bool UsesPointGroups(std::string_view prompt) {
-  return std::ranges::any_of(ListNumbers(prompt), [&](std::string_view number) {
-    if (IsInDelimitedRow(prompt, number)) return false;
-    if (HasPointGroups(number))
-      return number.find('.') != number.find_last_of(",.") || IsEuroAmount(prompt, number);
-    return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
-  });
-}
-
 // `number` is a view of `prompt`, and has a "," or "." at `offset`.
 bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t offset,
                       bool uses_point_groups) {
@@ -152,6 +141,15 @@ bool IsIdentifierInPrompt(std::string_view prompt, std::string_view digits, char
 }
 
 }  // namespace
+
+bool UsesPointGroups(std::string_view prompt) {
+  return std::ranges::any_of(ListNumbers(prompt), [&](std::string_view number) {
+    if (IsInDelimitedRow(prompt, number)) return false;
+    if (HasPointGroups(number))
+      return number.find('.') != number.find_last_of(",.") || IsEuroAmount(prompt, number);
+    return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
+  });
+}
 
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,
                         bool is_in_string, int rule_version) {

@@ -15,6 +15,10 @@ inline bool StartsWithAsciiDigit(std::string_view text) {
   return !text.empty() && text[0] >= '0' && text[0] <= '9';
 }
 
+// Returns whether `prompt` has a number such as 12.500,00 or 1.250.000, or an amount such as
+// 80,50 € or 1.250 €.
+bool UsesPointGroups(std::string_view prompt);
+
 // A response ends with `digits`, and its grammar has rejected `token`. Returns whether a further
 // digit would change the number that the model was writing: true for the "." of 975.50 and the "-"
 // of 10-15, but false for the "," of 1,250 and for a magnitude such as " million". A "," or "." has

@@ -21,14 +21,17 @@ TOOL = {"type": "function", "function": {"name": "save", "parameters": SCHEMA}}
         {"tools": [TOOL], "tool_choice": "required", "parallel_tool_calls": False},
     ],
 )
-def test_prompt_states_an_integer_as_a_multiple_of_one(cluster, fields):
+@pytest.mark.parametrize("amount", ["$975.50", "1.975,50 €"])
+def test_prompt_states_an_integer_as_a_multiple_of_one(cluster, fields, amount):
     node = cluster.nodes[0]
-    body = {"messages": [{"role": "user", "content": "Rent?"}], "max_tokens": 900, **fields}
+    body = {"messages": [{"role": "user", "content": f"{amount}?"}], "max_tokens": 900, **fields}
     reply = node.request_json(CHAT_PATH, body)
     record = node.request_json(f"/v1/records/{reply['id']}")
     prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
     assert (prompt.count(b'"multipleOf"'), prompt.count(b'"integer"')) == (2, 1)
-    assert prompt.count(b"without thousands separators") == 1
+    assert prompt.count(b"without thousands separators") == ("€" in amount)
+    del body["max_tokens"]
+    assert record["prompt_tokens"] in node.request_json("/v1/tokenize", body).values()
     assert record["sampling"]["grammar"]["number_rule_version"] == 1
     message = reply["choices"][0]["message"]
     value = json.loads(message["content"] or message["tool_calls"][0]["function"]["arguments"])

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "api/requests/number_instruction.h"
 #include "base/crypto.h"
 #include "grammar/grammar_matcher.h"
 
@@ -38,8 +39,10 @@ ApiStatus ResolveTokenLimits(wire::SamplingSettings& sampling, size_t prompt_tok
 // Returns the prompt of the messages, and sets the metadata and grammar that depend on it.
 Result<std::vector<TokenId>> ApplyChatTemplate(GenerationRequest& request,
                                                const Tokenizer& tokenizer) {
-  SEQSPLIT_ASSIGN_OR_RETURN(ChatPrompt prompt,
-                            tokenizer.BuildChatPrompt(request.messages, request.chat_options));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      ChatPrompt prompt,
+      tokenizer.BuildChatPrompt(request.messages,
+                                AddNumberInstruction(request.chat_options, request.messages)));
   request.metadata.thinking_markers = prompt.thinking_markers;
   std::vector<MessageLocation>& locations = request.metadata.messages;
   locations = LocateMessages(request.messages, prompt.message_ranges,

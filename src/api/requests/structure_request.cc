@@ -35,39 +35,24 @@ bool IsObjectSchema(const ordered_json& schema) {
 // Replaces the type "integer" with the equivalent "number" and "multipleOf". A model that reads
 // "integer" writes $975.50 as 97550. With "number" it starts the decimals, where the grammar ends
 // the value. See journal/bugs/digits-joined-across-a-separator.md.
-// Returns whether `schema` has a numeric type.
-bool RestateIntegerTypes(ordered_json& schema) {
-  bool has_number = false;
-  const auto restate_types = [&](ordered_json& child) { has_number |= RestateIntegerTypes(child); };
-  if (schema.is_array()) std::for_each(schema.begin(), schema.end(), restate_types);
-  if (!schema.is_object()) return has_number;
+void RestateIntegerTypes(ordered_json& schema) {
+  if (schema.is_array()) std::for_each(schema.begin(), schema.end(), RestateIntegerTypes);
+  if (!schema.is_object()) return;
   for (const char* keyword :
        {"items", "prefixItems", "additionalProperties", "anyOf", "oneOf", "allOf"}) {
-    if (schema.contains(keyword)) restate_types(schema[keyword]);
+    if (schema.contains(keyword)) RestateIntegerTypes(schema[keyword]);
   }
   for (const char* keyword : {"properties", "$defs", "definitions"}) {
     if (schema.contains(keyword))
-      std::for_each(schema[keyword].begin(), schema[keyword].end(), restate_types);
+      std::for_each(schema[keyword].begin(), schema[keyword].end(), RestateIntegerTypes);
   }
-  if (!schema.contains("type")) return has_number;
+  if (!schema.contains("type")) return;
   // Iteration over a string value yields that value.
   ordered_json& types = schema["type"];
-  if (std::count(types.begin(), types.end(), "number") > 0) return true;
   const auto type = std::find(types.begin(), types.end(), "integer");
-  if (type == types.end()) return has_number;
+  if (type == types.end() || std::count(types.begin(), types.end(), "number") > 0) return;
   *type = "number";
   schema.emplace("multipleOf", 1);
-  return true;
-}
-
-// Turns `schema` into the form that the prompt states. Without the instruction, a model copies the
-// 1.975 of "1.975,50 €", which is a valid number. See
-// journal/bugs/grammar-replaced-right-numbers.md.
-void RestateNumberTypes(ordered_json& schema) {
-  if (!RestateIntegerTypes(schema)) return;
-  ordered_json& description = schema["description"];
-  description = (description.is_string() ? description.get<std::string>() + " " : "") +
-                "Write each number without thousands separators.";
 }
 
 class StructureParser {
@@ -178,8 +163,8 @@ class StructureParser {
                                             ValueNotation::kJson, /*is_strict=*/true));
     structure_.text_schema = std::move(normalized.json_text);
     request_.forced_property_count = normalized.property_count;
+    RestateIntegerTypes(schema);
     if (description) schema.emplace("description", *description);
-    RestateNumberTypes(schema);
     options_.format_instruction =
         fmt::format("{}a value of this schema: {}", kFormatInstructionOpening, schema.dump());
     return {};
@@ -292,7 +277,7 @@ class StructureParser {
       }
     }
     structure_.has_tool_definitions = true;
-    RestateNumberTypes(parameters);
+    RestateIntegerTypes(parameters);
     return ordered_json{{"name", name}, {"description", description}, {"parameters", parameters}};
   }
 

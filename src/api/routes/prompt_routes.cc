@@ -7,6 +7,7 @@
 #include "api/people/authentication.h"
 #include "api/requests/chat_options.h"
 #include "api/requests/file_parts.h"
+#include "api/requests/number_instruction.h"
 #include "api/requests/prompt_time.h"
 #include "api/routes/route.h"
 
@@ -82,10 +83,12 @@ json FormatPrefillEvent(const ClientEvent& event, size_t prompt_token_count) {
 
 ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
                                               const PromptRequest& request) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens,
-                            request.text
-                                ? services.tokenizer.EncodeText(*request.text)
-                                : services.tokenizer.EncodeChat(request.messages, request.options));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const std::vector<TokenId> tokens,
+      request.text
+          ? services.tokenizer.EncodeText(*request.text)
+          : services.tokenizer.EncodeChat(request.messages,
+                                          AddNumberInstruction(request.options, request.messages)));
   // A JSON tree would take 16 bytes for each token.
   HttpResponse response = BuildJsonResponse(nullptr);
   response.body = fmt::format(R"({{"count":{},"max_model_len":{},"tokens":[{}]}})", tokens.size(),
@@ -95,10 +98,11 @@ ApiResult<HttpResponse> BuildTokenizeResponse(const ApiServices& services,
 
 ApiResult<PrefillCall> PreparePrefix(RequestContext& context, const PromptRequest& request) {
   const ApiServices& services = context.services;
+  const ChatOptions options = AddNumberInstruction(request.options, request.messages);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
-                            services.tokenizer.EncodeChatPrefix(request.messages, request.options));
+                            services.tokenizer.EncodeChatPrefix(request.messages, options));
   const std::vector<PromptMessage> messages =
-      LocateChatMessages(services.tokenizer, request.messages, request.options);
+      LocateChatMessages(services.tokenizer, request.messages, options);
   EmbedDocuments(context, tokens, messages);
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));

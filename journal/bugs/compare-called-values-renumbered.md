@@ -9,8 +9,14 @@
 and an item was inserted, deleted or moved before it: a value starts its own sequence, so that start changes with it. A reference has the type only if every heading that it can name became the heading that it names now,
 and no other document's name is beside it. "Article 3 shall" and "12 USD" are no headings, for citations and locations too.
 
-**Cost.** After a gap in a list's numbers, or a heading that is not recognised, true renumberings are `replaced`.
+**Cost.** Some true renumberings are now `replaced`. A script inserted a section 2 in 31 CUAD contracts and raised the later numbers and references:
 
-**A wrong test.** Its first version expected `replaced` for "Article 3 shall survive" to "Article 4" after a new section, which does follow the renumbering.
+| Rules | `renumbered` | `reference_renumbered` | `replaced` |
+|---|---|---|---|
+| 0.3.0 | 927 | 289 | 165 |
+| Sequences alone, which a missed heading breaks | 607 | 166 | 608 |
+| **Chosen:** also a section at most three after a renumbered one, with the same offset | 841 | 218 | 322 |
+
+**Wrong tests.** The property test first expected `replaced` for a value in another column, which can also be a deletion and an insertion. The unit test's first version expected `replaced` for "Article 3 shall survive" to "Article 4" after a new section, which does follow the renumbering.
 
 **Tests.** `src/comparison/comparison_test.cc`, `tests/comparison/test_planted_edits.py`.

@@ -121,6 +121,13 @@ TEST(ComparisonTest, ChangedValueIsNeverRenumbered) {
               ElementsAre("replaced: A -> C"));
 }
 
+TEST(ComparisonTest, RenumberingContinuesAfterAGap) {
+  EXPECT_THAT(DescribeChanges("1. Rent.\n2. Term.\n4. Law.\n5. Notices.",
+                              "1. Rent.\n2. Audit.\n3. Term.\n5. Law.\n6. Notices."),
+              ElementsAre(HasSubstr("inserted"), "renumbered: 2 -> 3", "renumbered: 4 -> 5",
+                          "renumbered: 5 -> 6"));
+}
+
 TEST(ComparisonTest, ReferenceFollowsOnlyItsOwnTarget) {
   const auto build_text = [](int number, std::string_view items) {
     return BuildContract(fmt::format("See Section {}.", number), false) +

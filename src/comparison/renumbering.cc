@@ -12,6 +12,7 @@ namespace {
 
 // A label continues one of this many open sequences of its style.
 constexpr size_t kMaxOpenSequenceCount = 16;
+constexpr int kMaxSectionStep = 3;
 
 struct Ordinal {
   std::string style;  // Such as "(a" for "(c)", and "1" for both "4." and the 4 of "4.2".
@@ -66,10 +67,16 @@ class SequenceTracker {
   std::map<std::string, std::vector<Sequence>> sequences_;  // By style, the innermost last.
 };
 
-// Returns, by the index of each label, the first number of its sequence on each level. In a list
-// without gaps they are 1, so the label is the item's position. A value starts its own sequence.
-std::map<size_t, std::vector<int>> ListSequenceStarts(const ComparedDocument& document) {
-  std::map<size_t, std::vector<int>> starts;
+struct LabelPosition {
+  // The first number of the label's sequence on each level. In a list without gaps they are 1, so
+  // the label is the item's position. A value starts its own sequence.
+  std::vector<int> starts;
+  int section_number = 0;  // The 4 of the heading "4." or "4.2", and otherwise 0.
+};
+
+// Returns the positions by the indices of the labels' words.
+std::map<size_t, LabelPosition> ListLabelPositions(const ComparedDocument& document) {
+  std::map<size_t, LabelPosition> positions;
   SequenceTracker tracker;
   for (size_t index = 0; index < document.words.size(); ++index) {
     if (!document.words[index].is_label) continue;
@@ -82,15 +89,17 @@ std::map<size_t, std::vector<int>> ListSequenceStarts(const ComparedDocument& do
     } else if (heading != document.heading_labels.end() && IsAttachmentLabel(heading->second)) {
       style = heading->second.substr(0, heading->second.find(' '));
     }
+    if (style.empty())
+      std::from_chars(number.begin(), number.end(), positions[index].section_number);
     for (const auto part : std::views::split(number, '.')) {
       const std::string_view component(part.begin(), part.end());
       if (component.empty()) continue;
-      starts[index].push_back(
+      positions[index].starts.push_back(
           tracker.AddLabel(ListOrdinals(style, component), component.end() != number.end()));
       style.append(component).push_back('.');
     }
   }
-  return starts;
+  return positions;
 }
 
 bool HasLabel(WordSpan words, size_t begin, size_t end) {
@@ -110,14 +119,24 @@ Renumbering::Renumbering(const ComparedDocument& old_document, const ComparedDoc
     : old_document_(old_document),
       new_document_(new_document),
       old_body_end_(old_document.text.data() + old_document.text.size()) {
-  auto old_starts = ListSequenceStarts(old_document);
-  auto new_starts = ListSequenceStarts(new_document);
+  auto old_positions = ListLabelPositions(old_document);
+  auto new_positions = ListLabelPositions(new_document);
   bool has_changed_item = false;
+  std::pair<int, int> last_numbers;  // Of the last renumbered section, in both versions.
   const auto add_segment = [&](const AlignedSegment& segment) {
     const RangePair& range = segment.range;
     if (segment.type == SegmentType::kRenumbered) {
-      if (has_changed_item && old_starts[range.old_begin] == new_starts[range.new_begin])
-        new_indices_[range.old_begin] = range.new_begin;
+      const auto& [old_starts, old_number] = old_positions[range.old_begin];
+      const auto& [new_starts, new_number] = new_positions[range.new_begin];
+      // After a heading that is missing or not recognized, a section keeps the previous offset.
+      const int step = old_number - last_numbers.first;
+      const bool keeps_offset =
+          last_numbers.first > 0 && old_number > 0 && old_number != new_number && step >= 0 &&
+          step <= kMaxSectionStep && new_number - last_numbers.second == step &&
+          std::ranges::equal(old_starts | std::views::drop(1), new_starts | std::views::drop(1));
+      if (!keeps_offset && (!has_changed_item || old_starts != new_starts)) return;
+      new_indices_[range.old_begin] = range.new_begin;
+      if (old_number > 0) last_numbers = {old_number, new_number};
     } else if (segment.type != SegmentType::kUnchanged) {
       has_changed_item |= HasLabel(old_document.words, range.old_begin, range.old_end) ||
                           HasLabel(new_document.words, range.new_begin, range.new_end);

@@ -3,10 +3,9 @@
 import signal
 
 from api.test_stated_limits import get_key_status
-from api_support import create_key
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from local_cluster import wait_until
-from records.test_majority import run_only
+from records.test_majority import create_key, run_only
 
 
 @mark_known_issue("a restored cluster never dials the nodes that it has replaced")

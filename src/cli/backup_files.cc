@@ -1,5 +1,7 @@
 #include "cli/backup_files.h"
 
+#include <ranges>
+
 #include "tokenizer/vocabulary_id.h"
 
 namespace seqsplit {
@@ -10,6 +12,7 @@ using FileMap = std::map<std::string, std::string>;
 
 constexpr char kCertificateName[] = "ca.crt";
 constexpr char kKeyName[] = "ca.key";
+constexpr char kReplacedName[] = "ca.replaced";  // One hash on each line.
 
 Result<json> ParseListing(const Result<std::string>& body) {
   if (!body) return std::unexpected(body.error());
@@ -47,6 +50,10 @@ Status BackupFileCollector::CollectFiles(wire::ArchivedCluster& cluster) {
 Status BackupFileCollector::CollectNodeFiles(const std::string& url, const json& listing) {
   file_system_ids_.merge(listing.value("file_system_ids", std::set<std::string>()));
   FileMap authority_files = listing["authority_files"];
+  for (const auto line : std::views::split(authority_files[kReplacedName], '\n')) {
+    if (!line.empty()) replaced_authority_hashes_.emplace(line.begin(), line.end());
+  }
+  authority_files.erase(kReplacedName);
   if (authority_files_.empty() || authority_files.contains(kKeyName))
     authority_files_ = std::move(authority_files);
   for (const std::string id : listing["vocabulary_ids"]) {
@@ -85,6 +92,11 @@ Status BackupFileCollector::Finish(const std::filesystem::path& previous_path,
                  "seqsplit: warning: no node that answered has ca.key. A cluster that is restored "
                  "from this archive alone gets a new CA, which browsers must install\n");
     }
+  }
+  // A node that was off can have missed a replacement, so the archive gets those of all nodes.
+  for (const std::string& hash : replaced_authority_hashes_) {
+    if (std::string& hashes = authority_files_[kReplacedName]; !hashes.contains(hash))
+      hashes += hash + '\n';
   }
   for (const auto& [name, contents] : authority_files_) {
     wire::ArchiveEntry entry;

@@ -36,6 +36,7 @@ class BackupFileCollector {
   ArchiveWriter& writer_;
   std::map<std::string, bool> is_vocabulary_written_;  // By ID.
   std::map<std::string, std::string> authority_files_;
+  std::set<std::string> replaced_authority_hashes_;
   std::set<std::string> file_system_ids_;
 };
 

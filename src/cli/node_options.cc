@@ -25,6 +25,20 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 16;
 
+// `init` and `join` write the absolute paths of the data directory's entry `name`. After a move of
+// that directory, `path` is missing or is in the original, and is changed to the moved entry.
+void FollowMovedDirectory(const fs::path& data_directory, const char* name, fs::path& path) {
+  if (path.filename() != name || path == data_directory / name ||
+      !PathExists(data_directory / name))
+    return;
+  const auto read_node_id = [](const fs::path& directory) {
+    return ReadNodeState(directory).value_or(wire::NodeState()).node_id();
+  };
+  const std::string node_id = read_node_id(data_directory);
+  if (!PathExists(path) || (!node_id.empty() && read_node_id(path.parent_path()) == node_id))
+    path = data_directory / name;
+}
+
 std::string CheckAddress(const std::string& text) {
   const Result<HostPort> address = ParseHostPort(text);
   return address ? "" : address.error().message;
@@ -198,7 +212,10 @@ Status NodeOptions::ApplyConfigFile(CLI::App& parser) {
     if (parser.count("--data-dir") > 0 || !fs::exists(GetDefaultConfigFile())) return {};
     config_file = GetDefaultConfigFile();
   }
-  return ApplyTomlFile(parser, config_file);
+  SEQSPLIT_RETURN_IF_ERROR(ApplyTomlFile(parser, config_file));
+  FollowMovedDirectory(settings.data_directory, "admin.key", initial_api_key_file);
+  FollowMovedDirectory(settings.data_directory, "cache", settings.cache_directory);
+  return {};
 }
 
 bool NodeOptions::UsesHttps() const {

@@ -35,10 +35,10 @@ std::map<std::string, std::string> ReadAuthorityFiles(const NodeSettings& settin
   };
   const bool has_key = HasAuthorityKey(settings);
   if (has_key || !settings.certificate_hosts.empty()) add_file(paths.authority_certificate);
+  // An earlier archive can have the key of a replaced CA, which a restore must not use.
+  add_file(paths.replaced_authorities);
   if (!has_key) return files;
-  for (const auto& path :
-       {paths.authority_key, paths.created_authority, paths.replaced_authorities})
-    add_file(path);
+  for (const auto& path : {paths.authority_key, paths.created_authority}) add_file(path);
   return files;
 }
 

@@ -37,6 +37,7 @@ struct Office {
     CallHistory history;
     std::optional<Duration> first_token_delay;
     bool is_completed = false;
+    CallId call_id = 0;
     std::string response_id;
     int cached_token_count = 0;
   };
@@ -58,17 +59,18 @@ struct Office {
     sampling.set_max_tokens(answer_token_count);
     const int gateway = static_cast<int>(requests.size()) % kStorageNodeCount;
     Request& request = requests.emplace_back(Request{checker.BeginCall(gateway, call)});
-    cluster.StartCall(gateway, call, [&](const std::optional<ClientEvent>& event) {
-      if (!event) return;
-      if (checks_tokens) checker.CheckEvent(request.history, *event);
-      if (std::holds_alternative<TokensCommitted>(*event) && !request.first_token_delay)
-        request.first_token_delay = environment.GetTime() - request.history.start_time;
-      if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
-        request.response_id = opened->header->response_id();
-        request.cached_token_count = opened->header->cached_token_count();
-      }
-      request.is_completed = std::holds_alternative<StreamEnded>(*event);
-    });
+    request.call_id =
+        cluster.StartCall(gateway, call, [&](const std::optional<ClientEvent>& event) {
+          if (!event) return;
+          if (checks_tokens) checker.CheckEvent(request.history, *event);
+          if (std::holds_alternative<TokensCommitted>(*event) && !request.first_token_delay)
+            request.first_token_delay = environment.GetTime() - request.history.start_time;
+          if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
+            request.response_id = opened->header->response_id();
+            request.cached_token_count = opened->header->cached_token_count();
+          }
+          request.is_completed = std::holds_alternative<StreamEnded>(*event);
+        });
     return request;
   }
 
@@ -174,6 +176,30 @@ TEST(WorkerNodeTest, FirstJobIsAuditedAlthoughItsUnstoredRecordIsDeletedAtOnce) 
     EXPECT_EQ(office.CountUsableWorkers(0), 2);
     for (int node = 0; node < kStorageNodeCount; ++node)
       EXPECT_EQ(office.cluster.GetNode(node).core->CountCacheBytes(), 0);
+  }
+}
+
+// The delays cover the time in which the parent decodes the audit's tokens.
+TEST(WorkerNodeTest, ResumeDuringAnAuditReachesTheRequestedLength) {
+  constexpr int kTokenCount = 30;
+  for (Duration delay = 0s; delay < 5s; delay += 250ms) {
+    Office office(1);
+    const Office::Request& request = office.StartRequest("ada", kTokenCount);
+    for (int step = 0; step < 1000 && !request.first_token_delay; ++step)
+      office.environment.RunFor(10ms);
+    office.cluster.CloseCall(request.call_id);
+    office.environment.RunFor(delay);
+    const ResumeCall call{request.response_id, "ada"};
+    CallHistory history = office.checker.BeginCall(1, call);
+    int token_count = 0;
+    office.cluster.StartCall(1, call, [&](const std::optional<ClientEvent>& event) {
+      if (!event) return;
+      office.checker.CheckEvent(history, *event);
+      if (const auto* committed = std::get_if<TokensCommitted>(&*event))
+        token_count += static_cast<int>(committed->tokens.size());
+    });
+    office.environment.RunFor(15s);
+    ASSERT_EQ(token_count, kTokenCount) << delay.count();
   }
 }
 

@@ -10,7 +10,7 @@ from machine import parse_join_arguments
 def wait_until_healthy(machine):
     def is_healthy():
         report = run_seqsplit("doctor", *machine.config, check=False).stdout
-        return "storage on 2 machines" in report and not any(
+        return "storage on 3 machines" in report and not any(
             text in report for text in ("FAIL", "being restored")
         )
 
@@ -24,11 +24,12 @@ def stop_process(process):
 
 @pytest.fixture
 def machines(create_machine):
-    first, second = create_machine("first"), create_machine("second")
+    first, second, third = map(create_machine, ["first", "second", "third"])
     output = run_seqsplit("init", *first.flags, "--model", "random:tiny").stdout
     first.start_node()
-    run_seqsplit(*parse_join_arguments(output), *second.flags)
-    second.start_node()
+    for machine in (second, third):
+        run_seqsplit(*parse_join_arguments(output), *machine.flags)
+        machine.start_node()
     wait_until_healthy(first)
     return first, second
 

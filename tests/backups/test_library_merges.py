@@ -74,4 +74,7 @@ def test_restore_refuses_a_directory_with_a_damaged_archive(cluster, tmp_path, c
     (tmp_path / "share").mkdir()
     cluster.run_command("backup", "--output", tmp_path / "share/seqsplit-Mon.backup")
     (tmp_path / "share/seqsplit-Tue.backup").write_bytes(contents)
-    assert "seqsplit-Tue.backup" in run_refused_restore(tmp_path / "new", tmp_path / "share").splitlines()[-1]
+    assert (
+        "seqsplit-Tue.backup"
+        in run_refused_restore(tmp_path / "new", tmp_path / "share").splitlines()[-1]
+    )

@@ -56,7 +56,9 @@ class LibraryModel:
             editor.set_file_state(self.file_ids[key], value, **options)
         else:
             replaced_id = self.file_ids.get(key)
-            self.file_ids[key] = editor.upload_file(f"synced {index}", value, replaced_id, **options)
+            self.file_ids[key] = editor.upload_file(
+                f"synced {index}", value, replaced_id, **options
+            )
         self.histories[key].append(value)
 
     def delete_object(self, kind, index, **options):
@@ -138,7 +140,9 @@ def test_library_has_every_confirmed_change(start_cluster, tmp_path, seed):
 
     # Every record has a copy on the founder, so another survivor lacks some.
     survivor = model.generator.choice(old.nodes[1:])
-    new = start_cluster("--restore", tmp_path / "backup", survivor.data_dir, name="new", node_count=2)
+    new = start_cluster(
+        "--restore", tmp_path / "backup", survivor.data_dir, name="new", node_count=2
+    )
     new.run_command("keys", "confirm", "--all")
     restored_values, old_values = model.read_values(new.nodes[1]), model.get_values()
     assert restored_values.keys() == old_values.keys()
@@ -153,7 +157,10 @@ def test_library_has_every_confirmed_change(start_cluster, tmp_path, seed):
     with ThreadPoolExecutor(1) as executor:
         merge = executor.submit(new.run_command, "merge", old.directory)
         while not merge.done():
-            object_ids = [*model.editor.list_names("checklists"), *model.editor.list_names("reviews")]
+            object_ids = [
+                *model.editor.list_names("checklists"),
+                *model.editor.list_names("reviews"),
+            ]
             assert len(object_ids) == len(expected_keys), object_ids
         assert "left out" not in merge.result().stderr
     for node in new.nodes:

@@ -18,6 +18,7 @@ Only the chosen ones were built. Sizes are estimates.
 | Edits during a backup | Repeated passes over new files, which need not end under continuous edits. Markers as of the start: the parts are erased before the scan reaches them | Replaced files are hidden, and stay while a backup renews a hold |
 | A survivor's markers | Merging no marker of a replacement: a deleted file's earlier versions would return | The marker names its successor |
 | An identity for deletions | One conversation for all versions: an edit through 0.3.0 would erase them all. A count of deletions: it would erase another cluster's unrelated object with the same ID | A random incarnation ID, and one registry entry for each deleted review or checklist |
+| The same for a file | A registry entry for each deletion, which can be thousands | One more marker, in restored clusters only, which a merge checks |
 | A copy during a deletion | Undoing the copy afterwards, which can erase one that another request has confirmed. A lock, which costs two Paxos slots for each attachment | The copy's line in the write log |
 
 ## What failed
@@ -27,6 +28,11 @@ A store adds a marker for each record that has moved, as after an outage, and th
 The testers' scripts passed without that fix: they take a backup first, whose hold defers every marker.
 
 The fixture of 0.3.0 showed that its merges limit a blob's marker to earlier clusters, so a restore of such an archive kept a manifest without parts. Restores now clear that limit.
+
+## A rolling upgrade
+
+Five nodes of 0.3.0 were upgraded in turn, with 41 random changes through all nodes after each. Every node agreed with the model after each step, until a backup's hold made the old nodes list a replaced file.
+That first run failed there. A second one, which used only upgraded nodes after the backup, passed.
 
 ## Cost
 
@@ -39,6 +45,7 @@ The fixture of 0.3.0 showed that its merges limit a blob's marker to earlier clu
 ## Limits
 
 - The markers of edits that 0.3.0 made name no successor, so its survivors and archives can still erase an edited object.
-- A new version of a synced file has its own ID. If one cluster deletes the file and the other replaces it, a merge has the new version. The same holds for a copy that the other cluster has attached.
+- While a backup's hold lasts, a node of 0.3.0 lists both versions of a replaced file.
+- A file's deletion covers one owner. A merge keeps a copy that the old cluster attached to another matter, and the new cluster's replacement of a file that the old one deleted.
 - If the old cluster erased a matter, and the new one changed the attributes of one of its files, a merge leaves that file listed as damaged.
 - A lost part is found when it is read: a file's text by each node's index, and its bytes by a download.

@@ -36,6 +36,13 @@ inline std::string GetBlobPrincipal(const std::string& owner_id) {
   return owner_id + std::string(kBlobPrincipalSuffix);
 }
 
+// Returns a principal without records. A restored cluster that deletes a file of `matter_id` also
+// deletes this principal's conversation with the ID of the file's first version. A merge then
+// leaves out every version and blob of that file which an earlier cluster has.
+inline std::string GetFileIdentityPrincipal(const std::string& matter_id) {
+  return matter_id + "/identities";
+}
+
 inline bool IsBlobPrincipal(std::string_view principal) {
   return principal.ends_with(kBlobPrincipalSuffix);
 }

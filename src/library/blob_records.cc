@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileInfo, id, name, purpose, sha
                                                 page_count, error_code, error_message, blob_id,
                                                 revision, first_readable_rotation, byte_part_ids,
                                                 text_part_ids, sync_sources_json, text_encoding,
-                                                replaced_blob_ids, incarnation_id)
+                                                replaced_blob_ids, incarnation_id, first_version_id)
 
 namespace {
 

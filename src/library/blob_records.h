@@ -44,6 +44,10 @@ Result<ManifestList> ListManifests(ClusterClient& client, const std::string& own
 Result<std::vector<FileInfo>> ListAllManifests(ClusterClient& client, const std::string& owner_id,
                                                const std::string& file_id);
 
+inline const std::string& GetFirstVersionId(const FileInfo& file) {
+  return file.first_version_id.empty() ? file.id : file.first_version_id;
+}
+
 // The `error_code` of a file that has lost a part. It is one of those that OpenAI's API defines.
 inline constexpr char kDamagedFileErrorCode[] = "server_error";
 

@@ -90,6 +90,8 @@ Status FileWriter::DeleteFiles(const LibraryUser& user, const std::string& owner
         SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, owner_id));
         RegistryChange result = BuildAnnouncement(read_registry, node_id, lines);
         std::ranges::copy(change.writes, std::back_inserter(result.writes));
+        std::ranges::copy(change.conversation_deletions,
+                          std::back_inserter(result.conversation_deletions));
         result.erased_context_tags = change.erased_context_tags;
         return result;
       });

@@ -194,6 +194,7 @@ Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std:
 Result<FileInfo> Library::StoreCopy(const LibraryUser& user, const FileInfo& source, FileInfo copy,
                                     std::string_view bytes, const FileText& text) {
   copy.replaced_blob_ids.clear();
+  copy.first_version_id.clear();
   return WriteBlob(user, std::move(copy), bytes, text, &source);
 }
 
@@ -290,6 +291,12 @@ Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string&
 
 Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
                            const std::string& file_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
+  return DeleteBlobs(user, owner_id, file_id, restore_version > 0 && IsMatterPrincipal(owner_id));
+}
+
+Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
+                            const std::string& file_id, bool covers_earlier_clusters) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
@@ -299,10 +306,14 @@ Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
     return IsInternalPurpose(file.purpose) || table->obsolete_files.contains(file.id);
   });
   const bool is_found = !files.empty();
+  RegistryChange change = BuildFileContextErasure(owner_id, file_id);
+  if (is_found && covers_earlier_clusters) {
+    change.conversation_deletions.push_back({.principal = GetFileIdentityPrincipal(owner_id),
+                                             .conversation = GetFirstVersionId(files.back())});
+  }
   if (!is_found) files.push_back({.id = file_id});
   AppendPredecessors(*table, files);
-  SEQSPLIT_RETURN_IF_ERROR(
-      writer_.DeleteFiles(user, owner_id, files, BuildFileContextErasure(owner_id, file_id)));
+  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
   return is_found ? Status() : MakeUnknownFileError();
 }
 
@@ -310,7 +321,8 @@ Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id
                             const std::string& file_id, const std::string& successor_id) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
-  if (!table->files.contains(file_id)) return DeleteFile(user, owner_id, file_id);
+  if (!table->files.contains(file_id))
+    return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
   const auto successor = table->files.find(successor_id);
   if (successor == table->files.end() || successor_id == file_id) {
     return MakeError(ErrorCode::kConflict, "The file that replaces {} does not exist here.",
@@ -319,10 +331,12 @@ Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id
   // A backup that has the later of two files also has the earlier. So only a later file names
   // another, and no cycle can make both obsolete.
   if (successor->second->created_unix_ms <= table->files.at(file_id)->created_unix_ms)
-    return DeleteFile(user, owner_id, file_id);
+    return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
   SEQSPLIT_ASSIGN_OR_RETURN(auto replaced_files, ListAllManifests(client_, owner_id, file_id));
   AppendPredecessors(*table, replaced_files);
   SEQSPLIT_RETURN_IF_ERROR(UpdateFile(user, owner_id, successor_id, [&](FileInfo& file) {
+    if (file.first_version_id.empty())
+      file.first_version_id = GetFirstVersionId(*table->files.at(file_id));
     for (const FileInfo& replaced : replaced_files) {
       if (std::ranges::count(file.replaced_blob_ids, replaced.blob_id) == 0)
         file.replaced_blob_ids.push_back(replaced.blob_id);

@@ -108,6 +108,8 @@ class Library final : public LibraryReader {
   Status PrepareWrite(const LibraryUser& user, const std::string& owner_id);
   Result<FileInfo> WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
                              const FileText& text, const FileInfo* source = nullptr);
+  Status DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
+                     const std::string& file_id, bool covers_earlier_clusters);
   Status EraseObsoleteFiles(const std::string& owner_id);
   Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);
   void RunMaintenance(const std::stop_token& stop_token);

@@ -93,8 +93,9 @@ struct FileInfo {
   int64_t restore_version = 0;  // Of the cluster that wrote the manifest. It outranks `revision`.
   int64_t revision = 0;
   std::vector<std::string>
-      replaced_blob_ids;       // This file makes the owner's files with them obsolete.
-  std::string incarnation_id;  // Of an internal file; see object_deletions.h.
+      replaced_blob_ids;         // This file makes the owner's files with them obsolete.
+  std::string incarnation_id;    // Of an internal file; see object_deletions.h.
+  std::string first_version_id;  // Of the earliest file that this one has replaced, if any.
   int first_readable_rotation = 0;
   std::vector<std::string> byte_part_ids;
   std::vector<std::string> text_part_ids;

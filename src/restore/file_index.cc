@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/audit_keys.h"
+#include "cluster/listed_metadata.h"
 #include "cluster/merge/merge_rules.h"
 #include "library/blob_records.h"
 
@@ -18,10 +19,16 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
       header.blob_part().empty() ? ParseManifest(header.api_metadata()) : std::nullopt;
   records_[metadata.response_id()] = {&blob, file.has_value()};
   if (!file) return;
+  const std::string owner_id = GetPrincipalOwner(metadata.principal());
+  // A file's first manifest precedes its link to an earlier version.
+  if (blob.identity_key.empty() || !file->first_version_id.empty()) {
+    blob.identity_key = FormatConversationKey(GetFileIdentityPrincipal(owner_id),
+                                              HashConversation(GetFirstVersionId(*file)));
+  }
   // Every manifest of a blob has the same parts.
   blob.description =
       fmt::format("{} {:?} of {}", IsInternalPurpose(file->purpose) ? "a change of" : "the file",
-                  file->name, GetPrincipalOwner(metadata.principal()));
+                  file->name, owner_id);
   blob.part_ids = file->byte_part_ids;
   std::ranges::copy(file->text_part_ids, std::back_inserter(blob.part_ids));
 }
@@ -59,8 +66,12 @@ bool FileIndex::IsReplaced(Blob& blob) {
     for (const std::string& key : current.successor_keys) {
       Blob& successor = blobs_[key];
       if (&successor == &current) continue;
-      is_replaced |= successor.is_deleted || IsWhole(successor) || successor.is_replaced == true;
-      if (!successor.is_replaced && !visited.contains(&successor)) pending = &successor;
+      if (successor.is_deleted || IsWhole(successor) || successor.is_replaced == true) {
+        is_replaced = true;
+        current.identity_key = successor.identity_key;
+      } else if (!successor.is_replaced && !visited.contains(&successor)) {
+        pending = &successor;
+      }
     }
     if (!is_replaced && pending != nullptr) {
       visited.insert(path.emplace_back(pending));
@@ -89,6 +100,20 @@ FileIndex::RecordRole FileIndex::ClassifyRecord(const std::string& response_id) 
   if (IsReplaced(blob)) return RecordRole::kReplaced;
   if (!IsWhole(blob)) return RecordRole::kPartial;
   return record->second.is_manifest ? RecordRole::kManifest : RecordRole::kOrdinary;
+}
+
+void FileIndex::AddIdentityKeys(wire::MergeBatch& batch) const {
+  const auto add_key = [&](const std::string& item_key, const Blob& blob) {
+    if (!blob.identity_key.empty())
+      (*batch.mutable_file_identity_keys())[item_key] = blob.identity_key;
+  };
+  for (const wire::RecordCopy& copy : batch.records()) {
+    if (const auto record = records_.find(copy.metadata().response_id()); record != records_.end())
+      add_key(record->first, *record->second.blob);
+  }
+  for (const wire::CatalogEntry& entry : batch.entries()) {
+    if (ParseSuccessorKey(entry)) add_key(entry.key(), blobs_.at(entry.key()));
+  }
 }
 
 std::string FileIndex::DescribeFile(const std::string& response_id) const {

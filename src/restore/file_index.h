@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/replication.pb.h"
+#include "cluster/merge.pb.h"
 
 namespace seqsplit {
 
@@ -36,13 +36,17 @@ class FileIndex {
   // True if the successors of the blob with `marker_key` lead to a whole or a deleted one.
   bool IsReplacementApplicable(const std::string& marker_key);
 
+  // Adds the identities of the batch's files and replacements to its `file_identity_keys`.
+  void AddIdentityKeys(wire::MergeBatch& batch) const;
+
   // Returns a description of the file if `response_id` is a manifest, and otherwise an empty
   // string.
   std::string DescribeFile(const std::string& response_id) const;
 
  private:
   struct Blob {
-    std::string description;  // Empty without a manifest.
+    std::string description;   // Empty without a manifest.
+    std::string identity_key;  // Of a replaced blob, it becomes that of its successor.
     std::vector<std::string> part_ids;
     std::set<std::string> successor_keys;
     bool is_deleted = false;

@@ -91,7 +91,7 @@ bool IsInFirstBatch(const wire::CatalogEntry& entry) {
 // Collects items into batches of a bounded size, each of one input.
 class MergeInputs::BatchWriter {
  public:
-  explicit BatchWriter(const BatchHandler& visit) : visit_(visit) {}
+  BatchWriter(const BatchHandler& visit, const FileIndex& files) : visit_(visit), files_(files) {}
 
   wire::MergeBatch& GetBatch() { return batch_; }
 
@@ -105,6 +105,7 @@ class MergeInputs::BatchWriter {
 
   Status FlushBatch(const Input& input) {
     if (batch_.ByteSizeLong() == 0) return {};
+    files_.AddIdentityKeys(batch_);
     batch_.set_restore_version(input.restore_version);
     batch_.set_cluster_time_ms(input.description.cluster_time_ms);
     batch_.set_latest_unix_ms(input.description.latest_unix_ms);
@@ -125,6 +126,7 @@ class MergeInputs::BatchWriter {
 
  private:
   const BatchHandler& visit_;
+  const FileIndex& files_;
   wire::MergeBatch batch_;
   size_t byte_count_ = 0;
   std::future<Status> pending_visit_;
@@ -211,7 +213,7 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
 }
 
 Status MergeInputs::VisitBatches(const BatchHandler& visit) {
-  BatchWriter writer(visit);
+  BatchWriter writer(visit, files_);
   for (const Input& input : inputs_) {
     const std::vector<wire::CatalogEntry>& entries = input.description.entries;
     for (const wire::CatalogEntry& entry : entries) {

@@ -67,6 +67,17 @@ class RestoredStoreTest : public testing::Test {
   int path_count_ = 0;
 };
 
+TEST_F(RestoredStoreTest, PurgeOfAMatterEmptiesItsEntry) {
+  const fs::path archive =
+      WriteArchive(kDayMs, {BuildCatalogEntry(wire::CatalogEntry::REGISTRY, "api_key/0", ""),
+                            BuildCatalogEntry(wire::CatalogEntry::REGISTRY, "matter/vs_1", "{}"),
+                            BuildCatalogEntry(wire::CatalogEntry::PURGE, "vs_1", "")});
+  const std::vector<wire::CatalogEntry> entries = RestoreArchives({archive}).catalog;
+  const auto matter = std::ranges::find(entries, "matter/vs_1", &wire::CatalogEntry::key);
+  ASSERT_NE(matter, entries.end());
+  EXPECT_EQ(matter->value(), "");
+}
+
 TEST_F(RestoredStoreTest, RecordsExpireByTheGreatestClusterTimeAndNotByTheAgeOfTheBackup) {
   const fs::path archive = WriteArchive(kDayMs, {BuildRecord("record", 1)});
   EXPECT_THAT(RestoreArchives({archive}).records, testing::SizeIs(1));

@@ -47,6 +47,26 @@ def test_merge_brings_the_settings_that_the_new_cluster_has_not_changed(start_cl
         assert (matter["name"], matter["expires_after"]) == ("New name", None)
 
 
+def test_deleted_file_returns_in_no_version_of_the_old_cluster(start_cluster, tmp_path):
+    old = start_cluster(name="old", node_count=2)
+    editor = MatterEditor(LibraryUser(old, "Ana"))
+    own_id = editor.user.upload_file(None, b"Attached in both clusters")["id"]
+    first_ids = {name: editor.upload_file(name, "Version 0") for name in ("deleted", "kept")}
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    editor.request_json("POST", editor.files_path, {"file_id": own_id})
+    for name, file_id in first_ids.items():
+        for version in (1, 2):
+            file_id = editor.upload_file(name, f"Version {version}", file_id)
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "office.backup", editor.user)
+    editor.request_json("POST", editor.files_path, {"file_id": own_id})
+    for file_id in (own_id, first_ids["deleted"]):
+        editor.user.delete_file(editor.matter_id, file_id)
+    new.run_command("merge", old.directory)
+    (file,) = editor.list_files()
+    assert (file["filename"], editor.user.download_file(file["id"])) == ("kept", b"Version 2")
+
+
 def test_survivor_adds_only_whole_files_and_names_the_others(start_cluster, tmp_path):
     old = start_cluster(name="old", node_count=6)
     editor = MatterEditor(LibraryUser(old, "Ana"))

@@ -1,6 +1,7 @@
 #include "api/people/key_merge.h"
 
 #include <algorithm>
+#include <cstring>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -72,7 +73,16 @@ std::pair<int64_t, int64_t> GetOrder(const wire::CatalogEntry& entry) {
   return {entry.version(), entry.uncapped_version()};
 }
 
-// The result directly follows the held entry, so it stays an entry of that one's cluster.
+// The result directly follows `entry`, so it stays an entry of the same cluster.
+void ReviseEntry(const std::string& value, wire::CatalogEntry& entry) {
+  entry.set_value(value);
+  if (entry.uncapped_version() > 0) {
+    entry.set_uncapped_version(entry.uncapped_version() + 1);
+  } else {
+    entry.set_version(entry.version() + 1);
+  }
+}
+
 void MergeMatterEntries(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kMatterKeyPrefix)) continue;
@@ -81,12 +91,7 @@ void MergeMatterEntries(const Catalog& catalog, Catalog::Entries& entries) {
     const std::optional<std::string> value = MergeMatterSettings(held->value(), entry.value());
     if (!value) continue;
     entry = *held;
-    entry.set_value(*value);
-    if (entry.uncapped_version() > 0) {
-      entry.set_uncapped_version(entry.uncapped_version() + 1);
-    } else {
-      entry.set_version(entry.version() + 1);
-    }
+    ReviseEntry(*value, entry);
   }
 }
 
@@ -165,6 +170,14 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     if (key && is_purged(*key)) {
       AppendKeyErasure(catalog, *key, entries);
       continue;
+    }
+    // A backup reads the registry before the markers, so it can have only a matter's purge.
+    if (entry.kind() == kRegistry && entry.key().starts_with(kMatterKeyPrefix) &&
+        !entry.value().empty() &&
+        purged_people.contains(entry.key().substr(std::strlen(kMatterKeyPrefix)))) {
+      const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
+      if (held != nullptr && GetOrder(*held) > GetOrder(entry)) entry = *held;
+      ReviseEntry("", entry);
     }
     if (key && IsApiKeyEntry(entry)) {
       const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());

@@ -42,10 +42,16 @@ void MergeCalls::Poll() {
 
 Result<bool> MergeCalls::PollCall(PendingMerge& pending) {
   const wire::MergeBatch& batch = pending.request->batch;
+  const auto merge_time = [&] {
+    context_.clock.MergeTime(batch.cluster_time_ms());
+    context_.clock.MergeUnixTime(batch.latest_unix_ms());
+  };
   if (pending.change) {
     const std::optional<Result<ChangeApplied>> applied = pending.change->Poll();
-    if (applied) SEQSPLIT_RETURN_IF_ERROR(*applied);
-    return applied.has_value();
+    if (!applied) return false;
+    SEQSPLIT_RETURN_IF_ERROR(*applied);
+    merge_time();
+    return true;
   }
   // With a lease, this node knows every confirmed deletion and the retention period.
   if (!services_.lease.IsHeld()) return std::unexpected(services_.lease.MakeQuorumError());
@@ -57,8 +63,8 @@ Result<bool> MergeCalls::PollCall(PendingMerge& pending) {
           ErrorCode::kConflict,
           "Records need two storage machines. Join another one, and repeat the merge.");
     }
-    context_.clock.MergeTime(batch.cluster_time_ms());
-    context_.clock.MergeUnixTime(batch.latest_unix_ms());
+    // A matter could expire between the source's time and the entry with its later activity.
+    if (!batch.records().empty() || batch.entries().empty()) merge_time();
   }
   // Each running record awaits a reply, so this bounds the work for each input and stalls none.
   if (++pending.unpolled_input_count < pending.records.size() / kPolledRecordCountPerInput)

@@ -42,6 +42,16 @@ bool IsMerged(const Catalog& catalog, const wire::CatalogEntry& entry) {
   }
 }
 
+// True if a cluster after the batch's source has deleted the file of a record or of a replacement.
+bool IsFileDeletedLater(const Catalog& catalog, const wire::MergeBatch& batch,
+                        const std::string& item_key) {
+  const auto identity = batch.file_identity_keys().find(item_key);
+  if (identity == batch.file_identity_keys().end()) return false;
+  const wire::CatalogEntry* marker = catalog.Find(wire::CatalogEntry::DELETION, identity->second);
+  return marker != nullptr &&
+         GetSettingVersionLimit(*marker) > FindVersionLimit(catalog, batch).value_or(INT64_MAX);
+}
+
 void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
   if (entry.kind() == wire::CatalogEntry::REGISTRY) {
     if (entry.version() < version_limit) return;
@@ -119,7 +129,7 @@ Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBa
   const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch);
   Catalog::Entries entries;
   for (wire::CatalogEntry entry : batch.entries()) {
-    if (!IsMerged(catalog, entry)) continue;
+    if (!IsMerged(catalog, entry) || IsFileDeletedLater(catalog, batch, entry.key())) continue;
     if (version_limit) ApplyVersionLimit(*version_limit, entry);
     entries.Add(std::move(entry));
   }
@@ -160,7 +170,9 @@ std::optional<wire::RecordCopy> SelectMergedRecord(const Catalog& catalog,
     metadata.set_created_setting_version(
         std::min(metadata.created_setting_version(), *version_limit - 1));
   }
-  if (catalog.IsErased(metadata) || clock.IsExpired(metadata)) return std::nullopt;
+  if (catalog.IsErased(metadata) || clock.IsExpired(metadata) ||
+      IsFileDeletedLater(catalog, batch, metadata.response_id()))
+    return std::nullopt;
   if (const auto* marker = catalog.Find(wire::CatalogEntry::CANCELLATION, metadata.response_id()))
     TruncateToFinalLength(*marker, record);
   return record;

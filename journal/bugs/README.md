@@ -2,6 +2,39 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [A paused node ran changes whose clients had gone](abandoned-change-on-a-paused-node.md)
+- [The audit log omitted reads, and named the wrong matter or no file](audit-log-misses-reads.md)
+- [The nightly backup succeeded into an unmounted directory](backup-into-an-unmounted-directory.md)
+- [A backup lacked what was edited while it ran](backup-lost-edited-objects.md)
+- [A bulk deletion missed a record after hung disks, and erased later ones in a merge](bulk-deletion-after-hung-disks-and-fast-clocks.md)
+- [Confirmed edits and deletions were undone after an outage](changes-undone-after-an-outage.md)
+- [An outdated edit removed a colleague's work, and verdicts had no order](concurrent-edits-of-a-table.md)
+- [Contexts of a faulty worker outlasted its exclusion](contexts-outlasted-an-exclusion.md)
+- [Damage to the end of the write-ahead log went unnoticed after a power loss](damaged-end-of-the-log.md)
+- [A deleted file stayed cached, and whole in the records of a table](deleted-file-stays-cached.md)
+- [A deleted file survived in a concurrent attachment](deleted-file-survived-in-a-copy.md)
+- [A restore or merge listed files without their content](files-without-content.md)
+- [A matter expired while people asked about it](matter-expires-while-in-use.md)
+- [Members shared idempotency keys, and a matter's deletion signed a colleague out](members-share-idempotency-keys.md)
+- [One question after a restore made a merge drop a matter's new expiry](merge-dropped-a-matters-settings.md)
+- [A merge undid verdicts, deletions and a member's removal](merge-undid-library-changes.md)
+- [No file could be read with two of six machines off](no-file-with-two-nodes-off.md)
+- [A private question and attachment entered the matter's cache](private-text-in-a-matter-cache.md)
+- [A planned removal stopped files and backups until an absent node returned](removal-awaited-an-absent-node.md)
+- [`remove` dropped the last copy of records, and `doctor` passed](remove-dropped-the-last-copy.md)
+- [A removed member went on copying and reading files](removed-member-goes-on-reading.md)
+- [Records kept two copies for five minutes although a store was lost](repair-waited-after-a-lost-store.md)
+- [A replaced cluster's nodes accepted a revoked key before they stopped](replaced-nodes-served-before-they-stopped.md)
+- [A restore that was killed at its end could not be repeated](restore-killed-at-its-end.md)
+- [A restore from a directory skipped an empty or damaged archive](restore-skipped-a-damaged-archive.md)
+- [A confirmed deletion of a review or checklist deleted nothing](review-deletion-deleted-nothing.md)
+- [A request waited for passage selection far past its deadline](selection-outlasted-the-deadline.md)
+- [A survivor or an interrupted merge erased edited tables](survivor-erased-edited-objects.md)
+- [A turn's deletion missed follow-ups, and called itself complete](turn-deletion-misses-follow-ups.md)
+- [An upload with an internal purpose crashed nodes or forged a verdict](uploads-with-internal-purposes.md)
+- [`verify` accepted a token with another plan ID or a log probability of 0](verify-accepted-altered-tokens.md)
+- [Uploads, background responses and replies outlived their credential](work-outlives-its-credential.md)
+- [A faulty worker escaped its audits](workers-escaped-their-audits.md)
 - [Clients lost a notice, a deletion's reply and a conversation, and a resume repeated events](clients-lost-notices-and-replies.md)
 - [A private comment became contract text](comment-became-contract-text.md)
 - [The grammar turned a right 4.125 into 4125.36](grammar-replaced-right-numbers.md)

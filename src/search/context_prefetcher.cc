@@ -33,7 +33,7 @@ ContextPrefetcher::ContextPrefetcher(Dependencies dependencies)
       thread_(std::bind_front(&ContextPrefetcher::RunUpdates, this)) {}
 
 void ContextPrefetcher::SetNodeState(NodeState state) {
-  state_ = std::make_shared<const NodeState>(std::move(state));
+  state_.ReplaceValue(std::make_shared<const NodeState>(std::move(state)));
 }
 
 void ContextPrefetcher::RunUpdates(const std::stop_token& stop_token) {
@@ -50,7 +50,7 @@ void ContextPrefetcher::RunUpdates(const std::stop_token& stop_token) {
 }
 
 Result<bool> ContextPrefetcher::UpdateContexts(const std::stop_token& stop_token) {
-  const std::shared_ptr<const NodeState> state = state_;
+  const std::shared_ptr<const NodeState> state = state_.GetValue();
   if (std::ranges::count(state->storage_nodes, dependencies_.node_id) == 0) return false;
   ClusterClient& client = dependencies_.client;
   SEQSPLIT_ASSIGN_OR_RETURN(const StoredContextsListed listed,
@@ -191,7 +191,7 @@ Status ContextPrefetcher::PrefillDocument(const FileInfo& file, const std::strin
   while (outcome.wait_for(4 * kBusyInterval) != std::future_status::ready) {
     const auto reachable = dependencies_.library.ListReachableFiles(file.owner_id);
     const bool is_deleted = reachable && !reachable->table->files.contains(file.id);
-    if (!is_deleted && !stop_token.stop_requested() && !state_.load()->is_draining) continue;
+    if (!is_deleted && !stop_token.stop_requested() && !state_.GetValue()->is_draining) continue;
     dependencies_.service.CloseCall(call_id);
     return MakeError(ErrorCode::kCancelled, "the file is deleted, or this node is draining");
   }

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/shared_snapshot.h"
 #include "library/cluster_client.h"
 #include "library/library_reader.h"
 #include "model/model.h"
@@ -77,7 +78,7 @@ class ContextPrefetcher {
                          const std::stop_token& stop_token);
 
   const Dependencies dependencies_;
-  std::atomic<std::shared_ptr<const NodeState>> state_{std::make_shared<const NodeState>()};
+  SharedSnapshot<NodeState> state_{std::make_shared<const NodeState>()};
   std::atomic<size_t> document_count_ = 0;
   std::atomic<size_t> stored_count_ = 0;
   std::atomic<bool> has_library_changed_ = false;

@@ -7,6 +7,7 @@ from local_cluster import run_seqsplit
 
 NAME = "Acme\u009b2J\u202elease\x7f"
 ESCAPED_NAME = r"Acme\u009b2J\u202elease\u007f"
+FILLER = " ".join(f"Article {index} binds both parties to this agreement." for index in range(60))
 
 
 def test_audit_escapes_controls_and_keeps_json_values(cluster):
@@ -20,3 +21,17 @@ def test_audit_escapes_controls_and_keeps_json_values(cluster):
 def test_error_message_escapes_the_controls_of_a_file_name(tmp_path):
     result = run_seqsplit("check", tmp_path / f"é{NAME}\x1b[2J\r.txt", check=False)
     assert rf"é{ESCAPED_NAME}\u001b[2J\u000d.txt" in result.stderr
+
+
+def read_sources(cluster, directory, page_break):
+    clause = f"The parking fee is due as in Section 12{page_break}30 days after the invoice."
+    path = directory / "lease.txt"
+    path.write_text(f"{FILLER}\n\n{clause}\n\n{FILLER}")
+    result = cluster.run_command("ask", path, "When is the parking fee due?", "--max-tokens", 1)
+    assert "The parking fee is due" in result.stderr
+    return result.stderr
+
+
+def test_form_feed_separates_numbers(cluster, tmp_path):
+    sources = read_sources(cluster, tmp_path, "\f")
+    assert "Section 12 30 days" in sources

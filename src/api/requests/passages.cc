@@ -119,11 +119,13 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
   RoutingOptions routing = BuildRoutingOptions(context);
   routing.forces_passages = options.forces_passages;
+  routing.limits = options.limits;
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
       services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope(), routing);
   services.settings.selection->NoteScopeUse(context.principal.GetRecordOwner(),
                                             context.principal.GetEmbeddingScope(),
                                             context.last_byte_time);
+  if (analysis.GetSelectability() == Selectability::kInterrupted) return {.is_interrupted = true};
   if (options.repeats_passages) {
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }

@@ -22,6 +22,7 @@ struct PassageOptions {
   bool forces_passages = false;   // See RoutingOptions.
   bool repeats_passages = false;  // Whenever the whole prompt is read.
   bool is_flex = false;
+  EmbeddingLimits limits;
   std::vector<PromptMessage> messages;  // Empty for a raw prompt.
 };
 
@@ -29,6 +30,7 @@ struct PromptVariantList {
   std::vector<PromptVariant> variants;  // In order of preference. The first drops nothing.
   // A clause that says why no variant is selected, if the selection floor permits one.
   std::string selection_obstacle;
+  bool is_interrupted = false;  // By the limits. The request must then be refused.
 };
 
 // Returns the steps that the selection floor permits, the largest share first.

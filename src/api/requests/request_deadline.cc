@@ -12,6 +12,10 @@ void RequestDeadline::StartTimer(Clock::time_point last_byte_time,
   refusal_time_ = last_byte_time + deadline;
 }
 
+bool RequestDeadline::StopTimer() {
+  return Clock::now() < refusal_time_.exchange(Clock::time_point::max());
+}
+
 EmbeddingLimits RequestDeadline::BuildEmbeddingLimits() const {
   EmbeddingLimits limits{stop_source_.get_token()};
   if (GetRefusalTime() != Clock::time_point::max())

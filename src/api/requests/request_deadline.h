@@ -16,7 +16,8 @@ class RequestDeadline {
   using Clock = std::chrono::steady_clock;
 
   void StartTimer(Clock::time_point last_byte_time, std::chrono::milliseconds deadline);
-  void StopTimer() { refusal_time_ = Clock::time_point::max(); }
+  // Returns false if the deadline has passed.
+  bool StopTimer();
   Clock::time_point GetRefusalTime() const { return refusal_time_; }
 
   // Returns the limits of an embedding that is queued now.

@@ -176,8 +176,12 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   for (const std::string& warning : request.structure_request.warnings) context.AddWarning(warning);
   const ToolPrefix tool_prefix(request);
   std::string selection_obstacle;
-  const auto list_variants = [&](std::span<const TokenId> prompt, const PassageOptions& options) {
+  bool is_selection_interrupted = false;
+  const auto list_variants = [&, limits = context.deadline->BuildEmbeddingLimits()](
+                                 std::span<const TokenId> prompt, PassageOptions options) {
+    options.limits = limits;
     PromptVariantList list = ListPromptVariants(context, prompt, options);
+    is_selection_interrupted |= list.is_interrupted;
     selection_obstacle = std::move(list.selection_obstacle);
     return std::move(list.variants);
   };
@@ -191,8 +195,10 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   });
   const auto build_calls = [&] {
     EncodeSharedPrefix(context, request.messages, request.chat_options);
-    return BuildGenerateCalls(std::move(request), services.tokenizer,
-                              services.settings.context_token_limit, list_variants);
+    auto built_calls = BuildGenerateCalls(std::move(request), services.tokenizer,
+                                          services.settings.context_token_limit, list_variants);
+    if (is_selection_interrupted) built_calls = MakePreparationRefusal();
+    return built_calls;
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<GenerateCall> choices,
                                co_await context.RunOnWorker(build_calls, encoder_byte_count));
@@ -220,6 +226,7 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     }
     calls.emplace_back(std::move(call));
   }
+  if (!context.deadline->StopTimer()) co_return MakePreparationRefusal();
   ApiResult<HttpResponse> response =
       co_await DeliverAnswers(context, std::move(calls), format, is_streamed);
   if (!response && response.error().suggested_deadline.count() > 0 && !selection_obstacle.empty()) {

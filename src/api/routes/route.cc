@@ -47,16 +47,23 @@ Awaitable<ApiResult<SharedQuota::Permit>> RequestContext::ReserveLogprobRead(
 }
 
 ServiceTier RequestContext::ReadServiceTier(const json& parsed_body) const {
-  if (!accepts_flex || !parsed_body.contains("service_tier") ||
-      parsed_body["service_tier"] != "flex")
-    return {};
+  if (!accepts_flex) return {};
+  const bool is_flex =
+      parsed_body.contains("service_tier") && parsed_body["service_tier"] == "flex";
+  // Whether the key's deadline applies is known only after the passage selection.
+  std::chrono::milliseconds timeout =
+      is_flex ? kFlexDeadline
+              : std::max(std::chrono::ceil<std::chrono::milliseconds>(
+                             services.cluster.GetSettings()->deadline),
+                         std::chrono::milliseconds(principal.whole_document_deadline_ms));
   // The request's parser rejects an invalid deadline_ms.
-  std::chrono::milliseconds timeout = kFlexDeadline;
   if (const auto value = parsed_body.find("deadline_ms");
-      value != parsed_body.end() && value->is_number_unsigned())
-    timeout =
-        std::chrono::milliseconds(std::min<uint64_t>(value->get<uint64_t>(), timeout.count()));
-  return {.is_flex = true, .flex_timeout = timeout};
+      value != parsed_body.end() && value->is_number() && *value >= 1)
+    timeout = std::chrono::milliseconds(static_cast<int64_t>(
+        std::min<double>(value->get<double>(), std::chrono::milliseconds(kFlexDeadline).count())));
+  if (is_flex) return {.is_flex = true, .flex_timeout = timeout};
+  deadline->StartTimer(last_byte_time, timeout);
+  return {};
 }
 
 Awaitable<ApiStatus> RequestContext::AdmitServiceTier(ServiceTier tier) {

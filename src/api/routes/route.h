@@ -19,6 +19,7 @@
 #include "api/people/request_access.h"
 #include "api/requests/conversation_times.h"
 #include "api/requests/idempotency.h"
+#include "api/requests/request_deadline.h"
 #include "api/requests/request_fields.h"
 #include "api/requests/schema_trial.h"
 #include "base/file.h"
@@ -119,6 +120,7 @@ struct RequestContext {
   SharedQuota::Permit logprob_permit;               // Lasts until the reply has been sent.
   SharedQuota::Permit flex_permit;
   std::optional<std::chrono::steady_clock::time_point> flex_deadline;  // Set with flex_permit.
+  const std::shared_ptr<RequestDeadline> deadline = std::make_shared<RequestDeadline>();
   std::optional<ApiError> body_refusal;     // Of body_quota. It applies unless the tier is flex.
   bool accepts_flex = false;                // As in Route.
   std::shared_ptr<int> open_request_token;  // Lasts until the reply has been sent.
@@ -152,6 +154,7 @@ struct RequestContext {
   Awaitable<ApiResult<SharedQuota::Permit>> ReserveLogprobRead(const wire::ResponseHeader& header,
                                                                size_t token_count) const;
 
+  // Also starts the timer of `deadline`, if the request generates and is not flex.
   ServiceTier ReadServiceTier(const nlohmann::json& parsed_body) const;
 
   // Gives a flex request its permit and its deadline. Fails for another request with body_refusal.

@@ -217,6 +217,25 @@ Awaitable<bool> TrySendResponse(HttpExchange& exchange, HttpResponse response) {
   co_return true;
 }
 
+// Refuses a request that has not reached the gateway at its deadline. It sends the refusal itself,
+// because the handler's cancellation waits for a running job.
+Awaitable<ApiError> RefuseAtDeadline(const RequestContext& context) {
+  using Clock = RequestDeadline::Clock;
+  constexpr std::chrono::milliseconds kPollInterval(250);
+  RequestDeadline& deadline = *context.deadline;
+  const std::shared_ptr<void> guard(nullptr, [&](void*) { deadline.StopEmbeddings(); });
+  if (!context.accepts_flex) co_await WaitForDelay(Clock::duration::max());
+  while (Clock::now() < deadline.GetRefusalTime()) {
+    co_await WaitForDelay(
+        std::min<Clock::duration>(kPollInterval, deadline.GetRefusalTime() - Clock::now()));
+  }
+  const ApiError error = MakePreparationRefusal().error();
+  HttpResponse response = BuildErrorResponse(error);
+  response.closes_connection = true;  // A further request would wait for that job.
+  co_await TrySendResponse(context.exchange, std::move(response));
+  co_return error;
+}
+
 // A slow reader can take minutes for a large reply, so a revocation closes its connection.
 Awaitable<void> SendResponse(const RequestContext& context, HttpResponse response) {
   using namespace boost::asio::experimental::awaitable_operators;
@@ -349,10 +368,11 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   RequestAudit audit(route, context);
   co_await audit.LogStart();
   auto outcome = co_await (RunHandler(route, context) || context.exchange.WaitForDisconnect() ||
-                           WaitForLossOfAccess(context));
+                           WaitForLossOfAccess(context) || RefuseAtDeadline(context));
   if (context.access) context.access->MarkAsEnded();
   ApiResult<HttpResponse> result = MakeClientLeftError();
   if (outcome.index() == 0) result = std::get<0>(std::move(outcome));
+  if (outcome.index() == 3) result = std::unexpected(std::get<3>(outcome));
   // After an interrupted stream, only the end of the connection can report the failure.
   if (outcome.index() == 2 && context.exchange.GetSentStatus() == 0)
     result = std::unexpected(std::get<2>(outcome));

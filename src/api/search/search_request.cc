@@ -73,6 +73,7 @@ ApiStatus ParseSearchOptions(RequestFields& fields, SearchRequest& request) {
 
 Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequest request) {
   const HttpServerSettings& settings = context.services.settings;
+  std::vector<std::string> warnings;  // Only the strand may change the response.
   const auto search_matters = [&](Library& library) -> ApiResult<SearchResult> {
     const LibraryUser user = GetLibraryUser(context);
     std::vector<std::string>& matter_ids = request.query.matter_ids;
@@ -86,7 +87,8 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
     }
     const Result<std::shared_ptr<Selector>> selector =
         request.uses_encoder ? settings.selection->GetSelector() : nullptr;
-    if (!selector) context.AddWarning("This node has no sentence encoder, so it ranks by words.");
+    if (!selector)
+      warnings.emplace_back("This node has no sentence encoder, so it ranks by words.");
     const auto flex_pause =
         context.flex_permit ? nullptr : PauseFlexTasks(context.services.cluster);
     SEQSPLIT_ASSIGN_OR_RETURN(
@@ -107,10 +109,12 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
         SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, file->owner_id, MatterRole::kRead));
     }
     if (const size_t count = result.unsearched_files.size() - result.unindexed_file_count)
-      context.AddWarning(fmt::format("The search did not cover {} files without text.", count));
+      warnings.push_back(fmt::format("The search did not cover {} files without text.", count));
     return result;
   };
-  co_return co_await RunOnLibrary(context, search_matters);
+  ApiResult<SearchResult> result = co_await RunOnLibrary(context, search_matters);
+  for (const std::string& warning : warnings) context.AddWarning(warning);
+  co_return result;
 }
 
 json FormatSearchHit(const SearchHit& hit) {

@@ -1,0 +1,47 @@
+"""A request is refused at its deadline, whatever it waits for before it reaches the gateway."""
+
+import base64
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from api_support import CHAT_PATH, build_chat_body
+from local_cluster import wait_until
+
+from answers.test_passages import build_question, create_cluster
+
+
+def test_refusal_does_not_wait_for_the_embeddings(tmp_path):
+    sentence = "The Buyer shall pay the invoice for order {} within thirty days of its receipt.\n\n"
+    document = "".join(map(sentence.format, range(10_000)))
+    with create_cluster(tmp_path) as cluster:
+        node = cluster.nodes[0]
+        wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"), 300)
+        body = build_question(document, deadline_ms=1000)
+        error = node.request_json(CHAT_PATH, body, expected_status=503)["error"]
+        assert error["code"] == "busy"
+        # The whole document's embeddings would fill the cache's 128 MB.
+        assert node.request_json("/v1/cluster")["embedding_cache_bytes"] < 64 << 20
+
+
+def test_refusal_does_not_wait_for_a_conversion(cluster):
+    node = cluster.nodes[0]
+
+    def stop_converter():
+        for path in Path(f"/proc/{node.pid}/task").glob("*/children"):
+            try:
+                for pid in path.read_text().split():
+                    os.kill(int(pid), signal.SIGSTOP)
+                    return True
+            except (FileNotFoundError, ProcessLookupError):
+                continue
+        return False
+
+    # LibreOffice converts RTF, which takes long enough for the signal.
+    data = base64.b64encode(rb"{\rtf1 The rent is 900.}").decode()
+    body = build_chat_body([{"type": "file", "file": {"file_data": data}}], deadline_ms=3000)
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(node.request_json, CHAT_PATH, body, expected_status=503)
+        wait_until(stop_converter)
+        assert "not ready in time" in reply.result()["error"]["message"]

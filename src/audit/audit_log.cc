@@ -35,8 +35,14 @@ AuditLog::AuditLog(ClusterService& service, NodeId node_id, std::string release)
 
 AuditLog::~AuditLog() { client_.StopCalls(); }
 
+AuditEntry AuditLog::CreateEntry(std::string action) const {
+  AuditEntry entry = CreateAuditEntry(std::move(action), node_id_);
+  entry.set_cluster_time_ms(cluster_time_ms_);
+  return entry;
+}
+
 AuditEntry AuditLog::CreateEventEntry(const AuditEvent& event) const {
-  AuditEntry entry = CreateAuditEntry(event.action, node_id_);
+  AuditEntry entry = CreateEntry(event.action);
   entry.set_outcome(AuditEntry::SUCCEEDED);
   entry.set_target_id(event.target_id);
   entry.set_target_name(event.target_name);
@@ -62,6 +68,7 @@ bool AuditLog::RegisterRead(const AuditEntry& entry) {
   AuditEntry fields = entry;
   fields.clear_id();
   fields.clear_unix_ms();
+  fields.clear_cluster_time_ms();
   const size_t hash = std::hash<std::string>()(fields.SerializeAsString());
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
@@ -76,7 +83,9 @@ bool AuditLog::RegisterRead(const AuditEntry& entry) {
 }
 
 Result<AuditPage> AuditLog::ReadPage(AuditQuery query) {
-  query.since_unix_ms = std::max(query.since_unix_ms, ReadAuditClockMs() - GetRetentionMs());
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t cluster_time_ms, ReadClusterTimeMs());
+  query.expiry_unix_ms = ReadAuditClockMs() - GetRetentionMs();
+  query.expiry_cluster_time_ms = cluster_time_ms - GetRetentionMs();
   SEQSPLIT_ASSIGN_OR_RETURN(const AuditPartList list, ListAuditParts(client_, query.since_unix_ms));
   return SelectAuditEntries(list, query);
 }
@@ -110,6 +119,7 @@ void AuditLog::RunMaintenance(const std::stop_token& stop_token) {
     const Result<AuditRead> logged_events =
         client_.RunCall<AuditRead>(ReadAuditCall{kLoggedEventKeyPrefix});
     if (!logged_events) continue;
+    cluster_time_ms_ = ReadClusterTimeMs().value_or(cluster_time_ms_);
     if (logged_events->is_first_storage_node) std::ignore = LogClusterEvents(*logged_events);
     if (!std::exchange(has_logged_start, true)) {
       Append({.action = "node.start",
@@ -154,6 +164,12 @@ Status AuditLog::PackDueBatches() {
       ReadAuditClockMs() -
       std::min(kMaxBatchAgeMs, GetRetentionMs() / kMinSegmentCountPerRetention);
   return PackAuditBatches(client_, staged.entries, due_unix_ms);
+}
+
+Result<int64_t> AuditLog::ReadClusterTimeMs() {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kRestoreKeyPrefix}));
+  return read.cluster_time_ms;
 }
 
 int64_t AuditLog::GetRetentionMs() const {

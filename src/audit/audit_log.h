@@ -29,7 +29,8 @@ class AuditLog {
   AuditLog(ClusterService& service, NodeId node_id, std::string release);
   ~AuditLog();
 
-  const NodeId& GetNodeId() const { return node_id_; }
+  // Returns an entry of this node, with the current time.
+  AuditEntry CreateEntry(std::string action) const;
   ClusterClient& GetClient() { return client_; }
 
   // These two return at once, and a thread writes the entry.
@@ -54,6 +55,7 @@ class AuditLog {
   AuditEntry CreateEventEntry(const AuditEvent& event) const;
   Status LogClusterEvents(const AuditRead& logged_events);
   Status PackDueBatches();
+  Result<int64_t> ReadClusterTimeMs();
   int64_t GetRetentionMs() const;
   void WaitForInterval(const std::stop_token& stop_token, Clock::duration interval);
 
@@ -62,6 +64,7 @@ class AuditLog {
   const NodeId node_id_;
   const std::string release_;
   std::atomic<size_t> unwritten_count_ = 0;
+  std::atomic<int64_t> cluster_time_ms_ = INT64_MAX;  // As in AuditEntry.
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<std::pair<AuditEntry, NameResolver>> queue_;

@@ -12,6 +12,11 @@ bool ContainsIgnoringCase(std::string_view name, std::string_view text) {
   return !std::ranges::search(name, text, {}, convert_case, convert_case).empty();
 }
 
+bool HasExpired(const AuditEntry& entry, const AuditQuery& query) {
+  return entry.unix_ms() < query.expiry_unix_ms &&
+         (!entry.has_cluster_time_ms() || entry.cluster_time_ms() < query.expiry_cluster_time_ms);
+}
+
 // The outcome is not checked, because a later copy of the entry can have another.
 bool MatchesFields(const AuditEntry& entry, const AuditQuery& query) {
   const std::string& action = entry.action();
@@ -62,7 +67,9 @@ Result<AuditPage> SelectAuditEntries(const AuditPartList& list, const AuditQuery
     }
     SEQSPLIT_ASSIGN_OR_RETURN(std::vector<AuditEntry> entries, part.read_entries());
     for (AuditEntry& entry : entries) {
-      if (entry.id() < begin_id || entry.id() >= end_id || !MatchesFields(entry, query)) continue;
+      if (entry.id() < begin_id || entry.id() >= end_id || HasExpired(entry, query) ||
+          !MatchesFields(entry, query))
+        continue;
       AuditEntry& candidate = candidates[entry.id()];
       // The copies are in any order. The final one has a status, or only an outcome if no request
       // caused it.

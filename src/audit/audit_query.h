@@ -16,6 +16,9 @@ struct AuditQuery {
   std::string target;                 // The ID or name of a target or a matter.
   std::optional<AuditEntry::Outcome> outcome;
   std::string cursor;  // Only entries with a lower ID are selected.
+  // An entry has expired if it precedes both times. A node's wall clock can be wrong.
+  int64_t expiry_unix_ms = 0;
+  int64_t expiry_cluster_time_ms = 0;
   size_t limit = 100;
   // After this time, the page ends early.
   std::chrono::milliseconds max_duration = std::chrono::seconds(2);

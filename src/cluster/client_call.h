@@ -86,6 +86,8 @@ struct ReadRecordCall {
   std::string response_id;
   std::string principal;
   std::string idempotency_key;  // If set, its response is read in place of `response_id`.
+  // The event then has only the header. That never changes, so any one copy suffices.
+  bool is_header_only = false;
 };
 
 // Stops generation and keeps every stored token. Event: RecordRead.

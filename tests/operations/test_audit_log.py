@@ -5,6 +5,7 @@ import io
 import json
 import signal
 import urllib.parse
+from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, create_key
@@ -170,3 +171,17 @@ def test_log_and_usage_survive_crashes_and_a_restore(start_cluster, tmp_path):
     wait_for_entries(new, 1, action="backup.restore")
     wait_for_entries(first, 1, action="backup.read")
     assert len(list_entries(first, action="backup.complete")) == 1
+
+
+def test_entry_expires_only_when_the_cluster_time_agrees_with_its_clock(start_cluster):
+    cluster = start_cluster()
+    node, _, late_node = cluster.nodes
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    variables = [f"LD_PRELOAD={library}", "FAKETIME=-3y", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    late_node.stop()
+    late_node.command = ["env", *variables, *late_node.command]
+    cluster.start_node(late_node)
+    late_node.request_json("/v1/admin/keys", {"name": "Late"})
+    assert select_fields(list_entries(node, action="key.create"), "target_name") == [("Late",)]
+    node.request_json(SETTINGS_PATH, {"audit_retention_days": 0.00005})
+    wait_until(lambda: list_entries(node, action="settings") == [])

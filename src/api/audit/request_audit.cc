@@ -17,8 +17,7 @@ void SetPerson(const Principal& principal, AuditEntry& entry) {
 }
 
 AuditEntry CreateRequestEntry(const RequestContext& context, std::string action) {
-  AuditEntry entry =
-      CreateAuditEntry(std::move(action), context.services.settings.audit_log->GetNodeId());
+  AuditEntry entry = context.services.settings.audit_log->CreateEntry(std::move(action));
   entry.set_client_address(context.client_address);
   SetPerson(context.principal, entry);
   return entry;

@@ -1,5 +1,7 @@
 #include "api/library/library_access.h"
 
+#include <ranges>
+
 #include "api/answers/record_metadata.h"
 #include "api/audit/request_audit.h"
 #include "selection/selection_service.h"
@@ -193,7 +195,8 @@ Awaitable<ApiStatus> InheritStoredFiles(RequestContext& context,
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
     SEQSPLIT_RETURN_IF_ERROR(InheritContextTags(*context.access, library, previous));
     if (const std::optional<PrivateTag> tag = FindPrivateTag(previous.context_tags())) {
-      const auto shared_tokens = GetWholePromptTokens(previous).first(tag->shared_token_count);
+      const auto shared_tokens =
+          GetWholePromptTokens(previous) | std::views::take(tag->shared_token_count);
       context.shared_tokens.assign(shared_tokens.begin(), shared_tokens.end());
     }
     std::string shared_matter_id;

@@ -23,9 +23,8 @@ std::vector<AuditEntry> CreateAuditEntries(const ApiServices& services,
   std::vector<AuditEntry> entries;
   if (!services.settings.audit_log) return entries;
   for (const AccountState& state : changes) {
-    AuditEntry& entry = entries.emplace_back(
-        CreateAuditEntry(state.MaySignIn() ? "person.update" : "person.disable",
-                         services.settings.audit_log->GetNodeId()));
+    AuditEntry& entry = entries.emplace_back(services.settings.audit_log->CreateEntry(
+        state.MaySignIn() ? "person.update" : "person.disable"));
     entry.set_target_id(state.key.id);
     entry.set_target_name(state.key.name);
     if (!state.account || !state.MaySignIn()) continue;

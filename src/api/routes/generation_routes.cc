@@ -82,7 +82,8 @@ Awaitable<ApiResult<std::string>> SelectRecordKey(const RequestContext& context)
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
   if (key.empty() || author.matter_id.empty() || context.review_step) co_return key;
   // Release 0.3.0 stored the client's key as it is.
-  const ApiResult<RecordRead> record = co_await context.ReadRecord("", key);
+  const ApiResult<RecordRead> record =
+      co_await context.ReadRecord("", key, /*is_header_only=*/true);
   if (!record && record.error().status != 404) co_return std::unexpected(record.error());
   if (record && DecodeRecordMetadata(record->header->api_metadata()).author_id == author.id)
     co_return key;
@@ -292,7 +293,8 @@ Awaitable<ApiStatus> RestoreRepeatedConversation(const RequestContext& context,
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
   if (key.empty() || !IsValidIdempotencyKey(key)) co_return std::unexpected(not_found_error);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string record_key, co_await SelectRecordKey(context));
-  const ApiResult<RecordRead> record = co_await context.ReadRecord("", record_key);
+  const ApiResult<RecordRead> record =
+      co_await context.ReadRecord("", record_key, /*is_header_only=*/true);
   if (!record)
     co_return std::unexpected(record.error().status == 404 ? not_found_error : record.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,

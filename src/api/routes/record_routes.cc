@@ -203,7 +203,9 @@ RouteResult ListRecords(RequestContext& context) {
 }
 
 RouteResult ListInputItems(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordRead record, co_await context.ReadRecord());
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(
+      const RecordRead record,
+      co_await context.ReadRecord(context.id, "", /*is_header_only=*/true));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer,
                                Answer::Create(context.services.vocabularies, record));
   json items = FormatInputItems(answer);

@@ -155,9 +155,10 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
 }
 
 Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecord(std::string response_id,
-                                                            std::string idempotency_key) const {
+                                                            std::string idempotency_key,
+                                                            bool is_header_only) const {
   ApiResult<RecordRead> record = co_await RunCall<RecordRead, ReadRecordCall>(
-      response_id, principal.GetRecordOwner(), idempotency_key);
+      response_id, principal.GetRecordOwner(), idempotency_key, is_header_only);
   if (record && !principal.CanReadRecord(record->header->api_metadata()))
     co_return std::unexpected(MakeNotFoundError(response_id));
   if (!record) co_return record;
@@ -170,8 +171,8 @@ Awaitable<ApiResult<RecordRead>> RequestContext::ReadRecord(std::string response
 
 Awaitable<ApiStatus> RequestContext::CheckRecordAccess() const {
   if (principal.GetRecordRotation() == 0) co_return ApiStatus();
-  const ApiResult<RecordRead> record =
-      co_await RunCall<RecordRead, ReadRecordCall>(id, principal.GetRecordOwner());
+  const ApiResult<RecordRead> record = co_await RunCall<RecordRead, ReadRecordCall>(
+      id, principal.GetRecordOwner(), "", /*is_header_only=*/true);
   if (record && !principal.CanReadRecord(record->header->api_metadata()))
     co_return std::unexpected(MakeNotFoundError(id));
   if (!record && record.error().status != 404) co_return std::unexpected(record.error());

@@ -203,8 +203,9 @@ struct RequestContext {
   }
 
   // Reads one of the principal's records. One that the key does not open gives status 404.
-  Awaitable<ApiResult<RecordRead>> ReadRecord(std::string response_id,
-                                              std::string idempotency_key) const;
+  // `is_header_only` is as in ReadRecordCall.
+  Awaitable<ApiResult<RecordRead>> ReadRecord(std::string response_id, std::string idempotency_key,
+                                              bool is_header_only = false) const;
   // The same for the ID in the path.
   Awaitable<ApiResult<RecordRead>> ReadRecord() const { return ReadRecord(id, ""); }
 

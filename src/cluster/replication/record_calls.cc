@@ -115,7 +115,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   // The queue, a listing and a transfer have their own timeouts, which run from their last
   // progress.
   if (services_.lease.IsHeld() && (is_queued || pending.listing || pending.page ||
-                                   (pending.session && pending.session->IsTransferring()))) {
+                                   (pending.session && pending.session->IsTransferring()) ||
+                                   (pending.lookup && pending.lookup->IsTransferring()))) {
     pending.start_time = context_.core.now;
   }
   const Duration elapsed_time = context_.core.now - pending.start_time;
@@ -148,6 +149,7 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   return std::visit(
       Overloaded{[&](ReadRecordCall& call) {
                    if (!call.idempotency_key.empty()) return PollKeyLookup(pending, call);
+                   if (call.is_header_only) return PollHeaderRead(pending, call);
                    return PollRead(pending, call.response_id, call.principal, /*cancels=*/false);
                  },
                  [&](const CancelCall& call) -> Outcome {
@@ -189,10 +191,26 @@ RecordCalls::Outcome RecordCalls::PollKeyLookup(PendingCall& pending, ReadRecord
   if (!*response_id) return MakeFailure(response_id->error());
   if ((*response_id)->empty())
     return MakeFailure({ErrorCode::kNotFound, "The Idempotency-Key has no response."});
-  call = {**response_id, call.principal};
+  call = {.response_id = **response_id,
+          .principal = call.principal,
+          .is_header_only = call.is_header_only};
   pending.key_lookup.reset();
   pending.start_time = context_.core.now;
+  if (call.is_header_only) return PollHeaderRead(pending, call);
   return PollRead(pending, call.response_id, call.principal, /*cancels=*/false);
+}
+
+RecordCalls::Outcome RecordCalls::PollHeaderRead(PendingCall& pending, const ReadRecordCall& call) {
+  if (!pending.lookup) pending.lookup.emplace(context_, call.response_id, RecordPurpose::kDeletion);
+  const std::optional<Result<FoundRecord>> found = pending.lookup->Poll();
+  if (!found) return std::nullopt;
+  if (!*found) return MakeFailure(found->error());
+  const wire::RecordMetadata& record = (*found)->longest_copy.metadata();
+  if (record.principal() != call.principal || context_.catalog.IsErased(record))
+    return MakeFailure(MakeNotFoundError(call.response_id));
+  const auto header = std::make_shared<wire::ResponseHeader>();
+  header->ParseFromString((*found)->longest_copy.header());
+  return RecordRead{header};
 }
 
 RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::string& response_id,

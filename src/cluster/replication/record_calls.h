@@ -41,6 +41,7 @@ class RecordCalls {
   // Each returns the call's event, or nothing while it waits.
   using Outcome = std::optional<ClientEvent>;
   Outcome PollCall(PendingCall& pending);
+  Outcome PollHeaderRead(PendingCall& pending, const ReadRecordCall& call);
   Outcome PollRead(PendingCall& pending, const std::string& response_id,
                    const std::string& principal, bool cancels);
   Outcome PollBlobWrite(PendingCall& pending, const StoreBlobCall& call);

@@ -1,0 +1,9 @@
+# The audit log hid every entry of a node whose clock was reset
+
+**Found by** the operator tester. With a clock three years behind, a node's download and deletion were in no query, and the log called itself complete.
+
+**Cause.** A query applied the retention period to an entry's wall-clock time alone. The stores expire by both clocks.
+
+**Fix.** An entry also stores the cluster time, and a query hides it only once the period has passed on both. An entry from a node's first second has no cluster time, and stays until its segment expires. The entry still shows its node's time.
+
+**Tests.** `test_entry_expires_only_when_the_cluster_time_agrees_with_its_clock` in `tests/operations/test_audit_log.py`.

@@ -56,6 +56,20 @@ TEST(AuditQueryTest, PagesHaveEachEntryOnceWithItsOutcomeAlthoughPartsOverlap) {
   }
 }
 
+TEST(AuditQueryTest, EntryExpiresOnlyIfItPrecedesBothTimes) {
+  AuditEntry entry = CreateAuditEntry("file.add", "node0");
+  const auto is_listed = [&](int64_t expiry_unix_ms, int64_t expiry_cluster_time_ms) {
+    const AuditQuery query{.expiry_unix_ms = expiry_unix_ms,
+                           .expiry_cluster_time_ms = expiry_cluster_time_ms};
+    return !ListIdsOfAllPages({{BuildPart({entry})}}, query).empty();
+  };
+  EXPECT_FALSE(is_listed(entry.unix_ms() + 1, 0));  // As release 0.3.0 wrote it.
+  entry.set_cluster_time_ms(10);
+  EXPECT_TRUE(is_listed(entry.unix_ms() + 1, 10));
+  EXPECT_TRUE(is_listed(entry.unix_ms(), 11));
+  EXPECT_FALSE(is_listed(entry.unix_ms() + 1, 11));
+}
+
 TEST(AuditQueryTest, ActionSelectsWholeWords) {
   const AuditPartList list{{BuildPart(
       {CreateAuditEntry("file.add", "node0"), CreateAuditEntry("file.add_batch", "node0")})}};

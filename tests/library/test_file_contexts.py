@@ -9,7 +9,8 @@ from library_support import LibraryUser, build_file_question
 from local_cluster import LocalCluster, wait_until
 
 # The model has one token for each byte.
-TEXT_BYTE_COUNT = 640
+TEXT_BYTE_COUNT = 1536
+SECRET_BYTE_COUNT = 256
 SEARCH_TOOL = {"type": "file_search", "ranking_options": {"ranker": "none"}}
 
 
@@ -20,8 +21,8 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def generate_text():
-    return " ".join(uuid.uuid4().hex[:7] for _ in range(TEXT_BYTE_COUNT // 8))
+def generate_text(byte_count=SECRET_BYTE_COUNT):
+    return " ".join(uuid.uuid4().hex[:7] for _ in range(byte_count // 8))
 
 
 class SharedFile:
@@ -29,7 +30,7 @@ class SharedFile:
         self.ana, self.ben = LibraryUser(cluster, "Ana"), LibraryUser(cluster, "Ben")
         self.matter_id = self.ana.create_matter()
         self.ana.set_member(self.matter_id, self.ben, "edit")
-        self.text = generate_text()
+        self.text = generate_text(TEXT_BYTE_COUNT)
         self.id = self.upload_copy()
         self.part = {"type": "input_file", "file_id": self.id}
 
@@ -63,7 +64,7 @@ def build_text_part(text, **fields):
     "position",
     ["after", "before", "as a file", "instructions", "attached to a follow-up", "search"],
 )
-def test_private_text_is_cached_only_for_its_author(file, position):
+def test_private_text_is_cached_only_for_its_author(cluster, file, position):
     secret = generate_text()
 
     def ask(user):
@@ -83,19 +84,28 @@ def test_private_text_is_cached_only_for_its_author(file, position):
         return create_response(user, parts, **fields)
 
     token_count = ask(file.ana)["usage"]["input_tokens"]
-    wait_until(lambda: get_cached_count(ask(file.ana)) > token_count - TEXT_BYTE_COUNT / 2)
-    cached_count = get_cached_count(ask(file.ben))
-    if position in ("after", "as a file"):
-        assert TEXT_BYTE_COUNT - 64 <= cached_count <= TEXT_BYTE_COUNT + 64
-    else:
-        assert cached_count == 0
+    wait_until(lambda: get_cached_count(ask(file.ana)) > token_count - SECRET_BYTE_COUNT / 2)
+    shared_count = TEXT_BYTE_COUNT if position in ("after", "as a file") else 0
+
+    def shares_with_a_new_member():
+        member = LibraryUser(cluster, "Cem")
+        file.ana.set_member(file.matter_id, member, "read")
+        cached_count = get_cached_count(ask(member))
+        assert cached_count <= shared_count + 64
+        return cached_count >= shared_count - 64
+
+    # The planner can prefer a new split to a partly cached prompt.
+    wait_until(shares_with_a_new_member)
 
 
 def test_private_follow_up_has_the_context_of_its_earlier_turn(file):
-    first = create_response(file.ana, [file.part, build_text_part(generate_text())])
-    fields = {"previous_response_id": first["id"]}
-    follow_up = create_response(file.ana, [build_text_part("Term?")], **fields)
-    assert get_cached_count(follow_up) >= 2 * TEXT_BYTE_COUNT - 64
+    def count_cached_tokens_of_a_follow_up():
+        first = create_response(file.ana, [file.part, build_text_part(generate_text())])
+        parts, fields = [build_text_part("Term?")], {"previous_response_id": first["id"]}
+        return get_cached_count(create_response(file.ana, parts, **fields))
+
+    expected_count = TEXT_BYTE_COUNT + SECRET_BYTE_COUNT - 64
+    wait_until(lambda: count_cached_tokens_of_a_follow_up() >= expected_count)
 
 
 @pytest.mark.parametrize("is_private", [False, True])

@@ -14,13 +14,11 @@ namespace seqsplit {
 using nlohmann::json;
 
 // These names are stored, so they never change.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileInfo, id, name, purpose, sha256, uploader_id,
-                                                attributes_json, batch_id, created_unix_ms,
-                                                byte_count, text_byte_count, token_count,
-                                                page_count, error_code, error_message, blob_id,
-                                                revision, first_readable_rotation, byte_part_ids,
-                                                text_part_ids, sync_sources_json, text_encoding,
-                                                replaced_blob_ids, incarnation_id, first_version_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    FileInfo, id, name, purpose, sha256, uploader_id, attributes_json, batch_id, created_unix_ms,
+    byte_count, text_byte_count, token_count, page_count, error_code, error_message, blob_id,
+    revision, first_readable_rotation, byte_part_ids, text_part_ids, sync_sources_json,
+    rename_count, text_encoding, replaced_blob_ids, incarnation_id, first_version_id)
 
 namespace {
 

@@ -163,7 +163,29 @@ Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
   } else if (!state->incomplete_since_time) {
     state->incomplete_since_time = Clock::now();
   }
+  if (state->files.table) RecordDeletedFiles(*state->files.table, *files->table);
   return state->files = *files;
+}
+
+void FileTables::RecordDeletedFiles(const FileTable& previous, const FileTable& current) {
+  constexpr size_t kMaxDeletedFileCount = 50'000;
+  std::vector<std::pair<std::string, std::shared_ptr<const FileInfo>>> deleted_files;
+  std::ranges::set_difference(previous.files, current.files, std::back_inserter(deleted_files),
+                              previous.files.value_comp());
+  for (const auto& [id, file] : deleted_files) {
+    const std::string key = file->owner_id + id;
+    if (deleted_file_times_.insert_or_assign(key, file->created_unix_ms).second)
+      deleted_file_keys_.push_back(key);
+  }
+  for (; deleted_file_keys_.size() > kMaxDeletedFileCount; deleted_file_keys_.pop_front())
+    deleted_file_times_.erase(deleted_file_keys_.front());
+}
+
+std::optional<int64_t> FileTables::FindDeletedFileTime(const std::string& owner_id,
+                                                       const std::string& file_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = deleted_file_times_.find(owner_id + file_id);
+  return found == deleted_file_times_.end() ? std::nullopt : std::optional(found->second);
 }
 
 Result<std::shared_ptr<const FileTable>> FileTables::LoadCompleteTable(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -24,6 +25,10 @@ class FileTables {
 
   // Fails with kUnavailable instead of returning an incomplete table.
   Result<std::shared_ptr<const FileTable>> LoadCompleteTable(const std::string& owner_id);
+
+  // Returns the `created_unix_ms` of one of the last 50,000 files that left a table on this node.
+  std::optional<int64_t> FindDeletedFileTime(const std::string& owner_id,
+                                             const std::string& file_id) const;
 
   // Returns the owners whose cached tables have obsolete files.
   std::vector<std::string> ListOwnersWithObsoleteFiles() const;
@@ -51,6 +56,7 @@ class FileTables {
 
   void ApplyChangeLog(const std::vector<FileLogLine>& previous,
                       const std::vector<FileLogLine>& log);
+  void RecordDeletedFiles(const FileTable& previous, const FileTable& current);
   // Lists the files with `file_ids` again, or adds all files for an empty ID.
   Result<ReachableFiles> ListChangedFiles(const std::string& owner_id,
                                           const std::set<std::string>& file_ids,
@@ -64,6 +70,8 @@ class FileTables {
   std::map<std::string, std::vector<FileLogLine>> logs_;  // By registry key.
   std::set<std::string> deleted_blob_ids_;                // Of `logs_`.
   std::map<std::string, std::shared_ptr<OwnerState>> owners_;
+  std::map<std::string, int64_t> deleted_file_times_;  // By owner ID and file ID.
+  std::deque<std::string> deleted_file_keys_;          // Oldest first.
 };
 
 }  // namespace seqsplit

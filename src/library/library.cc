@@ -50,6 +50,16 @@ RegistryChange BuildFileContextErasure(const std::string& owner_id, const std::s
   return {.erased_context_tags = {ListContextTags({.id = file_id, .owner_id = owner_id}).back()}};
 }
 
+// Batches have a limit of their own, or a batch for each file would halve that of files.
+bool IsFull(const FileTable& table, const std::string& purpose) {
+  const size_t total_count = table.files.size() + table.internal_files.size();
+  if (total_count < kMaxOwnerFileCount) return false;
+  const size_t batch_count = std::ranges::count_if(table.internal_files, [](const auto& entry) {
+    return entry.second->purpose == kBatchPurpose;
+  });
+  return (purpose == kBatchPurpose ? batch_count : total_count - batch_count) >= kMaxOwnerFileCount;
+}
+
 }  // namespace
 
 std::string GenerateLibraryId(std::string_view prefix) {
@@ -230,8 +240,7 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
     }
     file = *found->second;
     ++file.revision;
-  } else if (file.replaced_blob_ids.empty() &&
-             table->files.size() + table->internal_files.size() >= kMaxOwnerFileCount) {
+  } else if (file.replaced_blob_ids.empty() && IsFull(*table, file.purpose)) {
     return MakeError(ErrorCode::kLimitExceeded, "A matter or a person can have {} files.",
                      kMaxOwnerFileCount);
   }

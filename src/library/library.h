@@ -13,8 +13,8 @@ namespace seqsplit {
 
 inline constexpr size_t kMaxOwnerFileCount = 50'000;
 
-// Returns `prefix` and 24 hexadecimal digits: the time in 11, and 13 random ones. Lists are in the
-// order of these IDs, so their cursor can be a deleted item.
+// Returns `prefix` and 24 hexadecimal digits: the time in 11, and 13 random ones. A list in the
+// order of these IDs can have a deleted item as its cursor.
 std::string GenerateLibraryId(std::string_view prefix);
 // Returns the Unix time in milliseconds of a result of GenerateLibraryId.
 int64_t GetLibraryIdTime(const std::string& id);
@@ -61,12 +61,19 @@ class Library final : public LibraryReader {
   Result<FileInfo> StoreInternalFile(const LibraryUser& user, FileInfo file,
                                      std::string_view bytes);
 
-  // Applies `change` to the current version of a file. It may set `name`, `attributes_json`,
-  // `sync_sources_json`, `text_encoding` and `batch_id`. Fails with kNotFound, or as `change` does.
-  // `change` can be called twice. Concurrent updates of a file are applied one after the other.
+  // Applies `change` to the current version of a file. It may set `name`, `rename_count`,
+  // `attributes_json`, `sync_sources_json`, `text_encoding` and `batch_id`. Fails with kNotFound,
+  // or as `change` does. `change` can be called twice. Concurrent updates of a file are applied one
+  // after the other.
   Result<FileInfo> UpdateFile(const LibraryUser& user, const std::string& owner_id,
                               const std::string& file_id,
                               const std::function<Status(FileInfo&)>& change);
+
+  // As in FileTables. It includes the deletions up to this thread's latest ListFiles.
+  std::optional<int64_t> FindDeletedFileTime(const std::string& owner_id,
+                                             const std::string& file_id) const {
+    return tables_.FindDeletedFileTime(owner_id, file_id);
+  }
 
   // True if a write of `file` has not ended, so that it can still be erased as interrupted.
   Result<bool> IsBeingWritten(const FileInfo& file) { return writer_.IsWriteLogged(file.blob_id); }

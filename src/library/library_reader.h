@@ -77,8 +77,9 @@ struct FileInfo {
   std::string uploader_id;
   std::string attributes_json = "{}";
   std::string sync_sources_json;  // See api/library/sync_sources.h.
-  std::string text_encoding;      // The one that its upload named, if any.
-  std::string batch_id;           // Of the batch that added it to its matter.
+  int rename_count = 0;
+  std::string text_encoding;  // The one that its upload named, if any.
+  std::string batch_id;       // Of the batch that added it to its matter.
   int64_t created_unix_ms = 0;
   size_t byte_count = 0;
   size_t text_byte_count = 0;  // 0 if the file has no text, so there is nothing to index.

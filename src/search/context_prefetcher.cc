@@ -70,8 +70,11 @@ Result<bool> ContextPrefetcher::UpdateContexts(const std::stop_token& stop_token
   std::vector<ContextCandidate> candidates;
   for (const Document& document : documents) {
     const FileInfo& file = *document.file;
+    // The prompt has the file's name.
+    const std::string version =
+        file.rename_count == 0 ? file.id : fmt::format("{}.{}", file.id, file.rename_count);
     ContextCandidate& candidate = candidates.emplace_back(ContextCandidate{
-        fmt::format("{}{}/{}/{}", kStoredContextKeyPrefix, file.owner_id, file.id, prompt_version_),
+        fmt::format("{}{}/{}/{}", kStoredContextKeyPrefix, file.owner_id, version, prompt_version_),
         static_cast<int64_t>(max_bytes_per_token * static_cast<double>(file.token_count))});
     if (const auto stored = listed.contexts.find(candidate.key);
         stored != listed.contexts.end() && stored->second.is_complete) {

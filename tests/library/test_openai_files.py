@@ -128,9 +128,7 @@ def test_batch_reports_each_file_and_a_list_survives_deletions(clients):
 
     ids = [file.id for file in stores.files.list(store.id, limit=5)]
     assert [file.id for file in stores.files.list(store.id, limit=5, order="asc")] == ids[::-1]
-    assert [file.id for file in stores.files.list(store.id, limit=2, before=ids[5]).data] == ids[
-        3:5
-    ]
+    assert [file.id for file in stores.files.list(store.id, limit=2, before=ids[5])] == ids[:5]
     deleted_ids = [
         stores.files.delete(file.id, vector_store_id=store.id).id
         for file in stores.files.list(store.id, limit=5)

@@ -61,6 +61,7 @@ class AsioHttpServer final : public HttpServer {
     services_.directory->StopThreads();
     services_.workers.StopThreads();
     services_.library_workers.StopThreads();
+    services_.library_write_workers.StopThreads();
     services_.encoder_workers.StopThreads();
     services_.long_text_encoder_workers.StopThreads();
   }

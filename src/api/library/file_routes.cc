@@ -25,7 +25,7 @@ ApiResult<HttpResponse> ListFiles(RequestContext& context, Library& library) {
   SEQSPLIT_ASSIGN_OR_RETURN(const FileTable table, library.ListOwnFiles(GetLibraryUser(context)));
   const HttpRequest& request = context.GetRequest();
   return BuildFileListResponse(request, SelectFiles(table, request.GetQueryValue("purpose")),
-                               /*is_complete=*/true, kDefaultLimit, FormatFile);
+                               kDefaultLimit, FormatFile);
 }
 
 ApiResult<HttpResponse> RetrieveFile(RequestContext& context, Library& library) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/http/multipart_form.h"
+#include "api/library/creation_key.h"
 #include "api/library/library_format.h"
 #include "api/library/sync_sources.h"
 #include "api/requests/document_conversion.h"
@@ -34,6 +35,7 @@ struct Upload {
   FileInfo file;
   std::string_view bytes;  // A view of the request's body.
   json sync_source;
+  CreationKey key;
 };
 
 bool AreValidAttributes(const json& attributes) {
@@ -87,12 +89,19 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
   file.sha256 = EncodeHex(ComputeSha256(upload.bytes));
   file.text_encoding = ReplaceInvalidUtf8(
       context.GetRequest().GetQueryValue("encoding").substr(0, kMaxEncodingBytes));
+  upload.key = ParseCreationKey(context, json({file.sha256, file.name, file.purpose,
+                                               file.attributes_json, file.text_encoding})
+                                             .dump());
   return upload;
 }
 
 json GetPath(const FileInfo& file) {
   const json sources = ListSyncSources(file);
   return (sources.empty() ? json::parse(file.attributes_json) : sources[0]).value("path", json());
+}
+
+bool IsRepeatable(const Upload& upload) {
+  return !GetPath(upload.file).is_null() || !upload.key.key_digits.empty();
 }
 
 // Adds the attributes and the sync source of `upload` to those of an equal file.
@@ -110,12 +119,13 @@ Status MergeUpload(const Upload& upload, FileInfo& stored) {
   return {};
 }
 
-// Returns the file that an earlier upload of the same bytes to the same path stored, if any.
-Result<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload) {
+// Returns the file that an earlier upload of the same bytes stored, if that had the same path or
+// Idempotency-Key.
+ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload) {
   const FileInfo& file = upload.file;
   const json path = GetPath(file);
   std::optional<FileInfo> equal_file;
-  if (path.is_null()) return equal_file;
+  if (!IsRepeatable(upload)) return equal_file;
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(file.owner_id));
   // As `seqsplit sync` selects among equal files.
   const auto get_rank = [&](const FileInfo& stored) {
@@ -123,7 +133,9 @@ Result<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& up
                       !ListSyncSources(stored).empty());
   };
   for (const auto& [id, stored] : table->files) {
-    if (stored->sha256 != file.sha256 || stored->name != file.name ||
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool has_key, upload.key.MatchId(id));
+    if (has_key && stored->sha256 == file.sha256) return *stored;
+    if (path.is_null() || stored->sha256 != file.sha256 || stored->name != file.name ||
         stored->purpose != file.purpose || GetPath(*stored) != path)
       continue;
     if (FileInfo merged = *stored; !upload.sync_source.is_null() && !MergeUpload(upload, merged))
@@ -154,7 +166,12 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
   FileInfo file = upload.file;
   // The same upload can have ended on another node during the conversion.
   SEQSPLIT_ASSIGN_OR_RETURN(std::optional<FileInfo> stored, FindEqualFile(library, upload));
-  if (!stored) return library.StoreFile(user, std::move(file), upload.bytes, text);
+  if (!upload.key.key_digits.empty()) file.id = upload.key.GenerateId("file-");
+  if (!stored) {
+    Result<FileInfo> new_file = library.StoreFile(user, std::move(file), upload.bytes, text);
+    if (new_file || IsRepeatable(upload)) return new_file;
+    return std::unexpected(upload.key.MarkUnconfirmed(new_file.error()));
+  }
   if (stored->error_code.empty() && !file.error_code.empty())
     return MakeApiError(422, "file_without_text", file.error_message);
   bool has_same_result = stored->error_code == file.error_code;
@@ -237,18 +254,29 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     return UpdateEqualFile(user, library, upload, stored->id);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::optional<FileInfo> equal_file,
-                               co_await RunOnLibrary(context, parse_upload));
+                               co_await RunLibraryWrite(context, parse_upload));
   if (equal_file) co_return *equal_file;
   Document document;
   if (!IsApplicationPurpose(upload.file.purpose)) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(document,
                                  co_await ConvertUpload(context, upload.bytes, upload.file));
   }
-  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<FileInfo> {
+  co_return co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<FileInfo> {
     FileText text;
     if (!document.text.empty())
       text = BuildFileText(std::move(document.text), std::move(document.warnings));
-    return StoreConversion(context, library, upload, text);
+    // `seqsplit sync` deletes its own duplicates.
+    if (!IsRepeatable(upload) || !upload.sync_source.is_null())
+      return StoreConversion(context, library, upload, text);
+    // A repeat that overlaps the first upload waits for it. An expired lock costs only that.
+    std::optional<ApiResult<FileInfo>> file;
+    const Status status = library.GetRevisionAllocator().RunExclusively(
+        owner_id, upload.file.sha256 + upload.file.name, 0, [&](int64_t) {
+          file = StoreConversion(context, library, upload, text);
+          return Status();
+        });
+    if (!file) return std::unexpected(status.error());
+    return *std::move(file);
   });
 }
 
@@ -320,7 +348,7 @@ Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
     const auto copy_file = [&](Library& library) -> ApiResult<FileInfo> {
       return CopyFile(context, library, file, matter_id);
     };
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(file, co_await RunOnLibrary(context, copy_file));
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(file, co_await RunLibraryWrite(context, copy_file));
   }
   co_return files;
 }

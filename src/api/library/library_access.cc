@@ -14,6 +14,11 @@ RouteResult RunLibraryHandler(LibraryHandler handler, RequestContext& context) {
                                   [&](Library& library) { return handler(context, library); });
 }
 
+RouteResult RunLibraryWriteHandler(LibraryHandler handler, RequestContext& context) {
+  co_return co_await RunLibraryWrite(context,
+                                     [&](Library& library) { return handler(context, library); });
+}
+
 // An ID names each copy of its file, so a question about it is an activity in all their matters.
 Status RecordFileActivity(const LibraryUser& user, Library& library, const FileInfo& file) {
   if (IsMatterPrincipal(file.owner_id))
@@ -92,6 +97,11 @@ bool IsReviewStep(const wire::ResponseHeader& header) {
 }
 
 }  // namespace
+
+Route BuildLibraryWriteRoute(std::string method, std::string path_pattern, LibraryHandler handler) {
+  return {std::move(method), std::move(path_pattern), Access::kUser,
+          std::bind_front(RunLibraryWriteHandler, handler)};
+}
 
 Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHandler handler,
                         Access access) {

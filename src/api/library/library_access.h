@@ -13,18 +13,31 @@ inline LibraryUser GetLibraryUser(const RequestContext& context) {
           context.access ? context.access->BuildChangeCheck() : nullptr, principal.matter_id};
 }
 
-// Returns `function(library)`, which runs on a thread that may block.
 template <typename Function, typename Value = std::invoke_result_t<Function, Library&>>
-Awaitable<Value> RunOnLibrary(const RequestContext& context, Function function) {
+Awaitable<Value> RunOnLibraryPool(WorkerPool& pool, const RequestContext& context,
+                                  Function function) {
   std::packaged_task<Value()> task([&] { return function(*context.services.settings.library); });
-  co_await context.services.library_workers.RunJob(context.principal.id, context.last_byte_time,
-                                                   std::ref(task));
+  co_await pool.RunJob(context.principal.id, context.last_byte_time, std::ref(task));
   co_return task.get_future().get();
+}
+
+// Returns `function(library)`, which runs on a thread that may block.
+template <typename Function>
+auto RunOnLibrary(const RequestContext& context, Function function) {
+  return RunOnLibraryPool(context.services.library_workers, context, std::move(function));
+}
+
+// The same for a function that stores records. It can wait for a low disk or a slow link, so it
+// must not hold a thread that a question or a deletion needs.
+template <typename Function>
+auto RunLibraryWrite(const RequestContext& context, Function function) {
+  return RunOnLibraryPool(context.services.library_write_workers, context, std::move(function));
 }
 
 using LibraryHandler = ApiResult<HttpResponse> (*)(RequestContext&, Library&);
 
-// Returns a route whose whole handler runs in RunOnLibrary.
+// These return a route whose whole handler runs in RunLibraryWrite or in RunOnLibrary.
+Route BuildLibraryWriteRoute(std::string method, std::string path_pattern, LibraryHandler handler);
 Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHandler handler,
                         Access access = Access::kUser);
 

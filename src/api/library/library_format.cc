@@ -75,9 +75,10 @@ json FormatMatterFile(const FileInfo& file) {
   return object;
 }
 
-ApiResult<json> FormatListPage(const HttpRequest& request, const std::vector<std::string_view>& ids,
-                               int default_limit,
-                               const std::function<ApiResult<json>(size_t index)>& format_item) {
+ApiResult<json> FormatListPage(const HttpRequest& request,
+                               const std::vector<ListPosition>& positions, int default_limit,
+                               const std::function<ApiResult<json>(size_t index)>& format_item,
+                               const CursorTimeFinder& find_cursor_time) {
   constexpr int kMaxLimit = 10'000;
   size_t limit = default_limit;
   if (const std::string text = request.GetQueryValue("limit"); !text.empty()) {
@@ -87,21 +88,23 @@ ApiResult<json> FormatListPage(const HttpRequest& request, const std::vector<std
   if (!order.empty() && order != "asc" && order != "desc")
     return MakeApiError(400, "invalid_value", "Parameter 'order' must be 'asc' or 'desc'.",
                         "order");
-  const auto precedes = [&](std::string_view left, std::string_view right) {
-    return order == "asc" ? left < right : left > right;
-  };
-  const std::string after = request.GetQueryValue("after");
-  const std::string before = request.GetQueryValue("before");
+  const bool is_ascending = order == "asc";
+  const std::string lower_id = request.GetQueryValue(is_ascending ? "after" : "before");
+  const std::string upper_id = request.GetQueryValue(is_ascending ? "before" : "after");
+  ListPosition lower{0, lower_id};
+  ListPosition upper{upper_id.empty() ? INT64_MAX : 0, upper_id};
+  // An unknown cursor widens the range, which can repeat items but omits none.
+  if (find_cursor_time && !lower_id.empty())
+    lower.created_unix_ms = find_cursor_time(lower_id).value_or(0);
+  if (find_cursor_time && !upper_id.empty())
+    upper.created_unix_ms = find_cursor_time(upper_id).value_or(INT64_MAX);
   std::vector<size_t> indexes;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if ((after.empty() || precedes(after, ids[index])) &&
-        (before.empty() || precedes(ids[index], before)))
-      indexes.push_back(index);
+  for (size_t index = 0; index < positions.size(); ++index) {
+    if (lower < positions[index] && positions[index] < upper) indexes.push_back(index);
   }
-  if (order == "asc") std::ranges::reverse(indexes);
+  std::ranges::sort(indexes, {}, [&](size_t index) { return positions[index]; });
+  if (!is_ascending) std::ranges::reverse(indexes);
   const bool has_more = indexes.size() > limit;
-  if (has_more && after.empty() && !before.empty())
-    indexes.erase(indexes.begin(), indexes.end() - static_cast<ptrdiff_t>(limit));
   indexes.resize(std::min(indexes.size(), limit));
   json items = json::array();
   for (const size_t index : indexes) {
@@ -109,21 +112,24 @@ ApiResult<json> FormatListPage(const HttpRequest& request, const std::vector<std
   }
   return json{{"object", "list"},
               {"data", std::move(items)},
-              {"first_id", indexes.empty() ? json() : json(ids[indexes.front()])},
-              {"last_id", indexes.empty() ? json() : json(ids[indexes.back()])},
+              {"first_id", indexes.empty() ? json() : json(positions[indexes.front()].id)},
+              {"last_id", indexes.empty() ? json() : json(positions[indexes.back()].id)},
               {"has_more", has_more}};
 }
 
 ApiResult<HttpResponse> BuildFileListResponse(const HttpRequest& request, const FileList& files,
-                                              bool is_complete, int default_limit,
-                                              json (*format_file)(const FileInfo&)) {
-  std::vector<std::string_view> ids;
-  for (const auto& file : files) ids.push_back(file->id);
-  SEQSPLIT_ASSIGN_OR_RETURN(json page,
-                            FormatListPage(request, ids, default_limit, [&](size_t index) {
-                              return ApiResult<json>(std::in_place, format_file(*files[index]));
-                            }));
-  page["is_complete"] = is_complete;
+                                              int default_limit,
+                                              json (*format_file)(const FileInfo&),
+                                              const CursorTimeFinder& find_cursor_time) {
+  std::vector<ListPosition> positions;
+  for (const auto& file : files)
+    positions.push_back({find_cursor_time ? file->created_unix_ms : 0, file->id});
+  const auto format_item = [&](size_t index) {
+    return ApiResult<json>(std::in_place, format_file(*files[index]));
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      json page, FormatListPage(request, positions, default_limit, format_item, find_cursor_time));
+  page["is_complete"] = true;  // An incomplete list is an error.
   return BuildJsonResponse(page);
 }
 

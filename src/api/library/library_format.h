@@ -22,15 +22,29 @@ nlohmann::json FormatFileCounts(const FileList& files);
 nlohmann::json FormatFile(const FileInfo& file);
 nlohmann::json FormatMatterFile(const FileInfo& file);
 
-// Returns the page that the query parameters `limit`, `order`, `after` and `before` select of the
-// items with `ids`, which are in descending order. A cursor can be the ID of a deleted item. Fails
-// with status 400.
-ApiResult<nlohmann::json> FormatListPage(
-    const HttpRequest& request, const std::vector<std::string_view>& ids, int default_limit,
-    const std::function<ApiResult<nlohmann::json>(size_t index)>& format_item);
+// The sort key of a list's item.
+struct ListPosition {
+  int64_t created_unix_ms = 0;  // 0 in a list that is in the order of its IDs.
+  std::string_view id;
 
+  auto operator<=>(const ListPosition&) const = default;
+};
+
+// Returns the `created_unix_ms` of a cursor's item, which can be deleted, if that is known.
+using CursorTimeFinder = std::function<std::optional<int64_t>(const std::string& id)>;
+
+// Returns the page that the query parameters `limit`, `order`, `after` and `before` select of the
+// items at `positions`. It starts at the beginning of that range, since OpenAI's SDK continues with
+// `after`. Fails with status 400.
+ApiResult<nlohmann::json> FormatListPage(
+    const HttpRequest& request, const std::vector<ListPosition>& positions, int default_limit,
+    const std::function<ApiResult<nlohmann::json>(size_t index)>& format_item,
+    const CursorTimeFinder& find_cursor_time = nullptr);
+
+// Without `find_cursor_time`, the files are in the order of their IDs.
 ApiResult<HttpResponse> BuildFileListResponse(const HttpRequest& request, const FileList& files,
-                                              bool is_complete, int default_limit,
-                                              nlohmann::json (*format_file)(const FileInfo&));
+                                              int default_limit,
+                                              nlohmann::json (*format_file)(const FileInfo&),
+                                              const CursorTimeFinder& find_cursor_time = nullptr);
 
 }  // namespace seqsplit

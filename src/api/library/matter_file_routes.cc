@@ -1,9 +1,11 @@
 // The routes for the files and file batches of a matter, which is a vector store in OpenAI's terms.
 
 #include "api/http/multipart_form.h"
+#include "api/library/creation_key.h"
 #include "api/library/file_upload.h"
 #include "api/library/library_format.h"
 #include "api/library/sync_sources.h"
+#include "library/file_batches.h"
 
 namespace seqsplit {
 namespace {
@@ -66,18 +68,25 @@ RouteResult CreateMatterFile(RequestContext& context) {
   co_return BuildJsonResponse(FormatMatterFile(files.front()));
 }
 
-ApiResult<HttpResponse> BuildFilteredList(const HttpRequest& request, FileList files,
-                                          bool is_complete) {
+// The order is that in which the matter got `files`. An attached file's ID is older than that.
+ApiResult<HttpResponse> BuildFilteredList(const RequestContext& context, Library& library,
+                                          const FileTable& table, FileList files) {
+  const HttpRequest& request = context.GetRequest();
   if (const std::string status = request.GetQueryValue("filter"); !status.empty())
     std::erase_if(files, [&](const auto& file) { return GetFileStatus(*file) != status; });
-  return BuildFileListResponse(request, files, is_complete, kDefaultListLimit, FormatMatterFile);
+  const auto find_cursor_time = [&](const std::string& id) -> std::optional<int64_t> {
+    const auto found = table.files.find(id);
+    if (found != table.files.end()) return found->second->created_unix_ms;
+    return library.FindDeletedFileTime(context.id, id);
+  };
+  return BuildFileListResponse(request, files, kDefaultListLimit, FormatMatterFile,
+                               find_cursor_time);
 }
 
 ApiResult<HttpResponse> ListMatterFiles(RequestContext& context, Library& library) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
-  const HttpRequest& request = context.GetRequest();
-  return BuildFilteredList(request, SelectFiles(*table, request.GetQueryValue("purpose")),
-                           /*is_complete=*/true);
+  return BuildFilteredList(context, library, *table,
+                           SelectFiles(*table, context.GetRequest().GetQueryValue("purpose")));
 }
 
 ApiResult<HttpResponse> RetrieveMatterFile(RequestContext& context, Library& library) {
@@ -136,21 +145,10 @@ RouteResult SendMatterFileText(RequestContext& context) {
   });
 }
 
-// A batch is stored only as the batch_id of its files, and is complete when its creation returns.
-ApiResult<FileList> ListBatchFiles(const RequestContext& context, Library& library) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
-  FileList files;
-  for (const auto& [id, file] : table->files) {
-    if (file->batch_id == context.child_id) files.push_back(file);
-  }
-  if (files.empty())
-    return MakeError(ErrorCode::kNotFound, "The matter has no file of this batch.");
-  std::ranges::reverse(files);
-  return files;
-}
-
 ApiResult<HttpResponse> RetrieveBatch(RequestContext& context, Library& library) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const FileList files, ListBatchFiles(context, library));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileList files,
+                            ListBatchFiles(library, *table, context.child_id));
   return BuildJsonResponse({{"id", context.child_id},
                             {"object", "vector_store.files_batch"},
                             {"created_at", GetLibraryIdTime(context.child_id) / 1000},
@@ -160,16 +158,31 @@ ApiResult<HttpResponse> RetrieveBatch(RequestContext& context, Library& library)
 }
 
 ApiResult<HttpResponse> ListFilesOfBatch(RequestContext& context, Library& library) {
-  SEQSPLIT_ASSIGN_OR_RETURN(FileList files, ListBatchFiles(context, library));
-  return BuildFilteredList(context.GetRequest(), std::move(files), /*is_complete=*/true);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ReadFileTable(context, library));
+  SEQSPLIT_ASSIGN_OR_RETURN(FileList files, ListBatchFiles(library, *table, context.child_id));
+  return BuildFilteredList(context, library, *table, std::move(files));
 }
 
+// A batch is complete when its creation returns.
 RouteResult CreateBatch(RequestContext& context) {
-  context.child_id = GenerateLibraryId("vsfb_");
-  const ApiResult<std::vector<FileInfo>> files = co_await AttachFiles(context, context.child_id);
-  if (!files) co_return std::unexpected(files.error());
-  co_return co_await RunOnLibrary(
-      context, [&](Library& library) { return RetrieveBatch(context, library); });
+  const CreationKey key = ParseCreationKey(context, context.body);
+  const auto select_id = [&](Library& library) -> ApiResult<std::string> {
+    SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(context.id));
+    for (const std::string& id : ListBatchIds(*table)) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_repeat, key.MatchId(id));
+      if (is_repeat) return id;
+    }
+    return key.GenerateId(kBatchIdPrefix);
+  };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.child_id, co_await RunOnLibrary(context, select_id));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<FileInfo> files,
+                               co_await AttachFiles(context, context.child_id));
+  co_return co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<HttpResponse> {
+    SEQSPLIT_RETURN_IF_ERROR(
+        StoreBatch(library, GetLibraryUser(context), context.id, context.child_id, files));
+    return RetrieveBatch(context, library);
+  });
 }
 
 }  // namespace
@@ -180,7 +193,7 @@ std::vector<Route> BuildMatterFileRoutes() {
   return {{"POST", files, Access::kUser, CreateMatterFile, kMaxUploadBodyBytes},
           BuildLibraryRoute("GET", files, ListMatterFiles),
           BuildLibraryRoute("GET", files + "/{child_id}", RetrieveMatterFile),
-          BuildLibraryRoute("POST", files + "/{child_id}", UpdateMatterFile),
+          BuildLibraryWriteRoute("POST", files + "/{child_id}", UpdateMatterFile),
           BuildLibraryRoute("DELETE", files + "/{child_id}", DeleteMatterFile),
           {"GET", files + "/{child_id}/content", Access::kUser, SendMatterFileText},
           {"POST", batches, Access::kUser, CreateBatch},

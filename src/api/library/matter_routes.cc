@@ -1,6 +1,7 @@
 // The routes that create, read, change and erase a matter, which is a vector store in OpenAI's
 // terms.
 
+#include "api/library/creation_key.h"
 #include "api/library/file_upload.h"
 #include "api/library/library_format.h"
 #include "api/people/people.h"
@@ -118,9 +119,21 @@ ApiResult<HttpResponse> RetrieveMatter(RequestContext& context, Library& library
   return BuildJsonResponse(object);
 }
 
-// Creates the matter `context.id`, and returns the files that the request attaches to it.
-ApiResult<std::vector<FileInfo>> CreateEmptyMatter(const RequestContext& context,
-                                                   Library& library) {
+// Returns the ID of the caller's matter that was created with `key`, or an empty string.
+ApiResult<std::string> FindCreatedMatter(const RegistryReader& read_registry,
+                                         const LibraryUser& user, const CreationKey& key) {
+  if (key.key_digits.empty()) return std::string();
+  for (const MatterEntry& matter : ListMatterEntries(read_registry, user)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_repeat, key.MatchId(matter.id));
+    if (is_repeat) return matter.id;
+  }
+  return std::string();
+}
+
+// Creates the matter `context.id`, or sets that to the one that has `key`. Returns the files that
+// the request attaches to it.
+ApiResult<std::vector<FileInfo>> CreateEmptyMatter(RequestContext& context, Library& library,
+                                                   const CreationKey& key) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
   SEQSPLIT_ASSIGN_OR_RETURN(const MatterUpdate update, ParseMatterUpdate(body, fields));
@@ -131,22 +144,46 @@ ApiResult<std::vector<FileInfo>> CreateEmptyMatter(const RequestContext& context
   SEQSPLIT_ASSIGN_OR_RETURN(const LibraryTime time, library.ReadTime());
   const LibraryUser user = GetLibraryUser(context);
   const MatterEntry matter = update.ApplyTo({{.id = context.id, .created_unix_ms = time.unix_ms}});
-  SEQSPLIT_RETURN_IF_ERROR(library.GetClient().ChangeRegistry(
-      user.check_access, [=](const RegistryReader& read_registry) {
+  const Status status = library.GetClient().ChangeRegistry(
+      user.check_access, [=](const RegistryReader& read_registry) -> Result<RegistryChange> {
+        // An empty change still confirms the creation by an earlier attempt.
+        if (FindCreatedMatter(read_registry, user, key) != std::string()) return RegistryChange();
         return BuildMatterCreation(read_registry, user, matter, time);
+      });
+  if (!status) return std::unexpected(key.MarkUnconfirmed(status.error()));
+  if (key.key_digits.empty()) return files;
+  ApiResult<std::string> id;
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.GetClient().QueryRegistry([&](const RegistryReader& read_registry) {
+        id = FindCreatedMatter(read_registry, user, key);
+        return Status();
       }));
+  SEQSPLIT_ASSIGN_OR_RETURN(context.id, id);
+  if (context.id.empty()) return MakeUnknownMatterError();
   return files;
 }
 
 RouteResult CreateMatter(RequestContext& context) {
-  context.id = GenerateLibraryId(kMatterIdPrefix);
-  const auto create_matter = [&](Library& library) { return CreateEmptyMatter(context, library); };
+  const CreationKey key = ParseCreationKey(context, context.body);
+  context.id = key.GenerateId(kMatterIdPrefix);
+  const auto create_matter = [&](Library& library) {
+    return CreateEmptyMatter(context, library, key);
+  };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<FileInfo> files,
                                co_await RunOnLibrary(context, create_matter));
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(files,
-                               co_await CopyFiles(context, std::move(files), context.id, ""));
-  co_return co_await RunOnLibrary(
-      context, [&](Library& library) { return RetrieveMatter(context, library); });
+  const ApiResult<std::vector<FileInfo>> copies =
+      co_await CopyFiles(context, std::move(files), context.id, "");
+  ApiResult<HttpResponse> response =
+      copies ? HttpResponse() : ApiResult<HttpResponse>(std::unexpect, copies.error());
+  if (copies) {
+    response = co_await RunOnLibrary(
+        context, [&](Library& library) { return RetrieveMatter(context, library); });
+  }
+  if (response) co_return response;
+  ApiError error = response.error();
+  error.message += fmt::format(" The matter was created as {}, but can lack files.", context.id);
+  error.is_repeat_unsafe = key.key_digits.empty();
+  co_return std::unexpected(error);
 }
 
 ApiResult<HttpResponse> ListMatters(RequestContext& context, Library& library) {
@@ -156,11 +193,11 @@ ApiResult<HttpResponse> ListMatters(RequestContext& context, Library& library) {
     return ListMatterEntries(read_registry, GetLibraryUser(context));
   };
   SEQSPLIT_ASSIGN_OR_RETURN(const auto matters, library.GetClient().QueryRegistry(list_matters));
-  std::vector<std::string_view> ids(matters.size());
-  std::ranges::transform(matters, ids.begin(), &MatterEntry::id);
+  std::vector<ListPosition> positions(matters.size());
+  for (size_t index = 0; index < matters.size(); ++index) positions[index].id = matters[index].id;
   const auto format_item = [&](size_t index) { return FormatMatter(library, matters[index]); };
-  SEQSPLIT_ASSIGN_OR_RETURN(const json page,
-                            FormatListPage(context.GetRequest(), ids, kDefaultLimit, format_item));
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const json page, FormatListPage(context.GetRequest(), positions, kDefaultLimit, format_item));
   return BuildJsonResponse(page);
 }
 

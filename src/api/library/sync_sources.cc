@@ -1,6 +1,7 @@
 #include "api/library/sync_sources.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace seqsplit {
 
@@ -89,7 +90,8 @@ Status SetSyncSource(FileInfo& file, const json& source) {
   }
   file.sync_sources_json = std::move(sources_json);
   if (const json& path = sources.front().at("path"); path != old_path) {
-    file.name = GetFileName(path);
+    const std::string old_name = std::exchange(file.name, GetFileName(path));
+    file.rename_count += !old_path.is_null() && old_name != file.name;
     json attributes = json::parse(file.attributes_json);
     attributes["path"] = path;
     file.attributes_json = attributes.dump();

@@ -238,7 +238,7 @@ RouteResult WriteReview(RequestContext& context) {
   const int token_limit = status.context_token_limit > 0
                               ? status.context_token_limit
                               : context.services.settings.context_token_limit;
-  co_return co_await RunOnLibrary(context, [&](Library& library) {
+  co_return co_await RunLibraryWrite(context, [&](Library& library) {
     return StoreReview(context, library, std::move(review), token_limit);
   });
 }
@@ -363,10 +363,10 @@ std::vector<Route> BuildReviewRoutes() {
           {"POST", "/v1/reviews/{id}/run", Access::kUser, std::bind_front(StartRun, run_quota)},
           BuildLibraryRoute("GET", "/v1/reviews/{id}/export", ExportReview),
           BuildLibraryRoute("GET", "/v1/reviews/{id}/documents/{child_id}", RetrieveDocument),
-          BuildLibraryRoute("PUT", "/v1/reviews/{id}/verdicts/{child_id}", WriteVerdict),
+          BuildLibraryWriteRoute("PUT", "/v1/reviews/{id}/verdicts/{child_id}", WriteVerdict),
           BuildLibraryRoute("GET", "/v1/checklists", ListChecklists),
-          BuildLibraryRoute("POST", "/v1/checklists", WriteChecklist),
-          BuildLibraryRoute("PUT", "/v1/checklists/{id}", WriteChecklist),
+          BuildLibraryWriteRoute("POST", "/v1/checklists", WriteChecklist),
+          BuildLibraryWriteRoute("PUT", "/v1/checklists/{id}", WriteChecklist),
           BuildLibraryRoute("DELETE", "/v1/checklists/{id}", DeleteChecklist)};
 }
 

@@ -139,7 +139,7 @@ class ReviewRun {
   Awaitable<void> StoreResults() {
     if (unstored_results_.empty()) co_return;
     const ReviewResults batch = unstored_results_;
-    const Status status = co_await RunOnLibrary(
+    const Status status = co_await RunLibraryWrite(
         context_, [&](Library&) { return store_.AddResults(review_.id, batch); });
     for (const auto& [id, result] : batch) unstored_results_.erase(id);
     if (!status) RecordFailure(status.error());

@@ -211,7 +211,7 @@ RouteResult ListInputItems(RequestContext& context) {
   json items = FormatInputItems(answer);
   if (context.GetRequest().GetQueryValue("order") != "asc")
     std::reverse(items.begin(), items.end());
-  co_return BuildListResponse(context.GetRequest(), items, 20);
+  co_return BuildListResponse(context.GetRequest(), items, 20, /*is_immutable=*/true);
 }
 
 }  // namespace

@@ -134,11 +134,18 @@ ApiResult<int> ParseListLimit(const HttpRequest& request, int default_limit) {
   return ParseInteger("limit", text, 1, kMaxLimit);
 }
 
-ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json& items,
-                                          int default_limit) {
+ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, json items, int default_limit,
+                                          bool is_immutable) {
   SEQSPLIT_ASSIGN_OR_RETURN(const int limit, ParseListLimit(request, default_limit));
+  const std::string after = request.GetQueryValue("after");
+  const auto get_id = [](const json& item) -> const std::string& {
+    return item.at("id").get_ref<const std::string&>();
+  };
   auto begin = items.begin();
-  if (const std::string after = request.GetQueryValue("after"); !after.empty()) {
+  if (!is_immutable && (!after.empty() || std::ssize(items) > limit)) {
+    std::ranges::stable_sort(items.get_ref<json::array_t&>(), std::greater(), get_id);
+    while (!after.empty() && begin != items.end() && get_id(*begin) >= after) ++begin;
+  } else if (!after.empty()) {
     begin = std::find_if(begin, items.end(), [&](const json& item) { return item["id"] == after; });
     if (begin == items.end()) {
       return MakeApiError(400, "invalid_value", "Parameter 'after' names no item of this list.",
@@ -146,7 +153,9 @@ ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const json
     }
     ++begin;
   }
-  const auto end = begin + std::min<ptrdiff_t>(limit, items.end() - begin);
+  auto end = begin + std::min<ptrdiff_t>(limit, items.end() - begin);
+  // Two matters can have a checklist with one ID, and a cursor cannot point between those.
+  while (end != items.end() && get_id(*end) == get_id(*(end - 1))) ++end;
   return BuildJsonResponse({{"object", "list"},
                             {"data", json::array_t(begin, end)},
                             {"first_id", begin == end ? json() : (*begin)["id"]},

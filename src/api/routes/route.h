@@ -92,6 +92,7 @@ struct ApiServices {
   WorkerPool encoder_workers;
   WorkerPool long_text_encoder_workers;
   WorkerPool library_workers{16};  // For calls of the Library, which wait for other nodes.
+  WorkerPool library_write_workers{16};
 };
 
 // What decides the admission of a request, from its parsed body.
@@ -255,8 +256,9 @@ HttpResponse BuildChangeResponse(const ChangeApplied& change, nlohmann::json bod
 ApiResult<int> ParseListLimit(const HttpRequest& request, int default_limit);
 
 // Returns the page of `items`, which have an "id", that the query parameters `after` and `limit`
-// select, as OpenAI's list object. Fails with status 400.
-ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, const nlohmann::json& items,
-                                          int default_limit);
+// select, as OpenAI's list object. Unless `is_immutable`, a list of several pages is in descending
+// order of ID, so that no change or deletion moves a cursor. Fails with status 400.
+ApiResult<HttpResponse> BuildListResponse(const HttpRequest& request, nlohmann::json items,
+                                          int default_limit, bool is_immutable = false);
 
 }  // namespace seqsplit

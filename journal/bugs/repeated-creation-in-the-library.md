@@ -1,0 +1,14 @@
+# A repeated request left a second file or matter
+
+**Found by** the library, load and stress testers: with overlapping uploads to one path, with the SDK's retry after a 503, and with an `Idempotency-Key`, which was ignored.
+
+**Cause.** The only check for an equal file preceded the conversion. Each creation drew a random ID, and every 503 invited a retry.
+
+**Fix.** An upload with a path or key checks again after its conversion, under the owner's lock. Hashes of the key and the parameters replace the random digits of the new ID, so a repeat finds its object without a stored entry. Without a key, an error after which the object can exist has `x-should-retry: false`, and names a matter that was created.
+Letting the later of two duplicates delete itself was rejected, because both can see each other.
+
+**Cost.** Such an upload takes two ordered catalog changes, except from `sync`, which deletes its own duplicates. The SDK no longer retries a plain upload whose write failed.
+
+**Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless. A lock expires after 15 s, so a longer pause of its node can still leave two files.
+
+**Tests.** `test_overlapping_uploads_to_one_path_store_one_file` and `test_repeat_with_an_idempotency_key_returns_the_first_object`.

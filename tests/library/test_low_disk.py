@@ -1,0 +1,38 @@
+"""Uploads that wait for disk space delay no other request."""
+
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from library_support import LibraryUser, build_file_question
+
+
+@pytest.fixture
+def disk(tmp_path):
+    path = tmp_path / "disk"
+    path.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "tmpfs", path]).returncode != 0:
+        pytest.skip("mounting a tmpfs needs root")
+    yield path
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def test_question_and_deletion_precede_the_refusal_of_uploads(disk, start_cluster):
+    cluster = start_cluster(name="disk/cluster")
+    *uploaders, colleague = (LibraryUser(cluster, name) for name in ("Ana", "Ben", "Eve"))
+    matter_id = colleague.create_matter()
+    file_id = colleague.upload_file(matter_id, b"The rent is 100.")["id"]
+    subprocess.run(["mount", "-o", "remount,size=900m", disk], check=True)
+    time.sleep(6)  # Until each node has measured its free space.
+    with ThreadPoolExecutor(16) as executor:
+        uploads = [
+            executor.submit(uploader.upload_file, None, b"A letter.", 503)
+            for uploader in uploaders * 8
+        ]
+        time.sleep(3)  # Until they are converted.
+        colleague.request_json("POST", "/v1/chat/completions", build_file_question(file_id))
+        colleague.delete_file(matter_id, file_id)
+        assert not any(upload.done() for upload in uploads)
+        for node in cluster.nodes:
+            node.stop()

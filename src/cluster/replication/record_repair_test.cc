@@ -165,16 +165,14 @@ TEST_F(MassRepairTest, EmptiedStoreEndsTheWaitForAnAbsentHolder) {
 }
 
 TEST_F(MassRepairTest, CopiesOfAnUnreadableStoreAreRepairedAtOnce) {
-  cluster_.Crash(2);
   cluster_.GetNode(2).is_store_unreadable = true;
-  cluster_.Start(2);
+  cluster_.RestartOnly({0, 1, 2, 3});
   cluster_.RunFor(10s);
-  EXPECT_EQ(SumStatusCounts({3, 4}), kRecordCount);
+  EXPECT_EQ(SumStatusCounts({3}), kRecordCount);
 }
 
 TEST_F(MassRepairTest, RemovalOfAnotherLostNodeEndsTheWait) {
-  cluster_.Crash(2);
-  cluster_.Crash(4);
+  cluster_.RestartOnly({0, 1, 3});
   cluster_.RunFor(10s);
   ASSERT_FALSE(GetErrorCode(cluster_.Call(0, WriteRegistryCall{"removed/4", "1"})));
   cluster_.RunFor(10s);

@@ -10,3 +10,4 @@ The emptied store's own records were never deferred, as first assumed: those in 
 **Cost.** A reboot during such a period starts a mass repair.
 
 **Tests.** `MassRepairTest.EmptiedStoreEndsTheWaitForAnAbsentHolder`, `CopiesOfAnUnreadableStoreAreRepairedAtOnce` and `RemovalOfAnotherLostNodeEndsTheWait`.
+The last two first passed without the fix: every member had answered once before it was lost, so a restoration ended the wait. They now start with those members off.

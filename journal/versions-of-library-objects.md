@@ -29,6 +29,8 @@ The testers' scripts passed without that fix: they take a backup first, whose ho
 
 The fixture of 0.3.0 showed that its merges limit a blob's marker to earlier clusters, so a restore of such an archive kept a manifest without parts. Restores now clear that limit.
 
+The hold at first had to be confirmed, so a cluster of two could take no backup with one machine off. An unconfirmed one now suffices, because no file can be replaced in that state.
+
 ## A rolling upgrade
 
 Five nodes of 0.3.0 were upgraded in turn, with 41 random changes through all nodes after each. Every node agreed with the model after each step, until a backup's hold made the old nodes list a replaced file.

@@ -23,7 +23,8 @@ constexpr std::chrono::seconds kVocabularyTimeout(10);
 constexpr std::chrono::seconds kRetryTimeout(30);
 constexpr std::chrono::milliseconds kRetryDelay(500);
 
-// Returns an unused path, and erases the copies that this user's interrupted merges have left.
+// Returns an unused path, and erases the copies that this user's interrupted merges have left. An
+// empty directory can be that of a merge which has yet to lock it.
 fs::path PrepareTemporaryPath() {
   const char* variable = std::getenv("TMPDIR");
   const fs::path parent = variable != nullptr ? variable : "/var/tmp";  // /tmp can be in memory.
@@ -32,7 +33,8 @@ fs::path PrepareTemporaryPath() {
     struct stat attributes{};
     if (path.filename().string().starts_with(kTemporaryNamePrefix) &&
         lstat(path.c_str(), &attributes) == 0 && S_ISDIR(attributes.st_mode) &&
-        attributes.st_uid == geteuid() && DirectoryLock::Acquire(path)) {
+        attributes.st_uid == geteuid() && !fs::is_empty(path, ignored) &&
+        DirectoryLock::Acquire(path)) {
       EraseTemporaryDirectory(path);
     }
   }

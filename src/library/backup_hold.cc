@@ -25,9 +25,16 @@ Status RenewBackupHold(ClusterClient& client, bool is_first_page) {
                        kMinHoldMinutes);
     }
   }
-  SEQSPLIT_RETURN_IF_ERROR(client.RunCall<ChangeApplied>(WriteRegistryCall{
-      kHoldKey, std::to_string(read.cluster_time_ms + kMaxHoldMinutes * kMinuteMs)}));
-  return {};
+  const Result<ChangeApplied> applied = client.RunCall<ChangeApplied>(WriteRegistryCall{
+      kHoldKey, std::to_string(read.cluster_time_ms + kMaxHoldMinutes * kMinuteMs)});
+  if (applied) return {};
+  // A backup must also work while fewer than two machines can sync a change. No file can be
+  // replaced then, and every later change first merges the catalogs of a majority, which have this
+  // entry.
+  return client.QueryRegistry([&](const RegistryReader& read_registry) -> Status {
+    if (HasBackupHold(read_registry, read.cluster_time_ms + kMinHoldMinutes * kMinuteMs)) return {};
+    return std::unexpected(applied.error());
+  });
 }
 
 bool HasBackupHold(const RegistryReader& read_registry, int64_t cluster_time_ms) {

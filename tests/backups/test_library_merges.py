@@ -1,6 +1,7 @@
 """What a merge takes of matters, members and partly lost files."""
 
 import pytest
+from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser
 from review_support import MatterEditor
 
@@ -87,6 +88,24 @@ def test_survivor_adds_only_whole_files_and_names_the_others(start_cluster, tmp_
     for file in files.values():
         assert editor.user.download_file(file["id"]) == b"Text"
         assert file["attributes"] == {"state": "signed"}
+
+
+def test_merge_spares_the_new_directory_of_another_merge(cluster, tmp_path, monkeypatch):
+    (tmp_path / "temporary/seqsplit-merge-0").mkdir(parents=True)
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "temporary"))
+    cluster.run_command("backup", "--output", tmp_path / "office.backup")
+    cluster.run_command("merge", tmp_path / "office.backup")
+    assert [path.name for path in (tmp_path / "temporary").iterdir()] == ["seqsplit-merge-0"]
+
+
+def test_backup_needs_no_confirmed_change(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    MatterEditor(LibraryUser(cluster, "Ana")).write_checklist("chk_1", "Leases")
+    stop_and_await_nodes(cluster, cluster.nodes[1:])
+    # The command's final report to `doctor` is a change, and fails until this timeout.
+    flags = ["--output", tmp_path / "office.backup", "--retry-timeout-s", 3]
+    result = cluster.run_command("backup", *flags)
+    assert ": 2 records" in result.stdout
 
 
 @pytest.mark.parametrize("contents", [b"", bytes(4096)], ids=["empty", "zeroed"])

@@ -14,7 +14,7 @@ constexpr size_t kMaxOmittedWordCount = 300;
 
 constexpr std::u32string_view kMinusKey = U"-";
 // Any other symbol is a word.
-constexpr std::u32string_view kDecorations = U"|−⁄®™©●○▪◦■◆◇►▶➢➤─│\uFFFD";
+constexpr std::u32string_view kDecorations = U"|=−⁄®™©●○▪◦■◆◇►▶➢➤─│\uFFFD";
 // Between two digits, these make a fraction, a date, a ratio or a time.
 constexpr std::u32string_view kNumberSeparators = U"/⁄:";
 

@@ -11,13 +11,22 @@ from reportlab.pdfbase.pdfmetrics import registerFont, stringWidth
 from reportlab.pdfbase.ttfonts import TTFont
 
 from documents.test_documents_pdf_drawing import CLAUSE, read_words
-from documents.test_documents_pdf_visibility import draw_clauses_and_fee, draw_cover, draw_scan
+from documents.test_documents_pdf_visibility import (
+    draw_clauses_and_fee,
+    draw_cover,
+    draw_scan,
+    obscure_amount,
+)
 
 LINES = [
     f"The tenant is to pay a fee of ${51_172.61 * number:,.2f} to the owner of unit {number + 50} "
     f"on 11/{number}/2026, or {number}.5% of it to the agent of the bank."
     for number in range(1, 9)
 ]
+
+
+def register_unicode_font():
+    registerFont(TTFont("DejaVu", "DejaVuSans.ttf"))
 
 
 def draw_contract(canvas, mode=0, skew_degrees=0, is_underlined=False):
@@ -110,7 +119,7 @@ def test_fax_with_many_blurred_words_keeps_only_its_legible_words(radius):
 
 @pytest.mark.parametrize("word", ["αβγδ", "Иван", "été"])
 def test_only_the_blurred_occurrence_of_a_non_ascii_word_is_omitted(word):
-    registerFont(TTFont("DejaVu", "DejaVuSans.ttf"))
+    register_unicode_font()
 
     def draw_page(canvas, mode=0):
         canvas.setFont("DejaVu", 12)
@@ -121,3 +130,63 @@ def test_only_the_blurred_occurrence_of_a_non_ascii_word_is_omitted(word):
     scan = scan_first_page(draw_pdf(draw_page))
     blur_area(scan, (70, 330, 110, 345), radius=7)
     assert read_searchable_scan(scan, draw_page) == " ".join([*LINES, "[illegible]", word])
+
+
+def draw_clauses_and_word(canvas, mode=0, word=""):
+    """Draws `word` inside COVER_BOX."""
+    register_unicode_font()
+    for index, line in enumerate(CLAUSE * 5):
+        canvas.drawString(72, 760 - 14 * index, line, mode=mode)
+    canvas.setFont("DejaVu", 10)
+    canvas.drawString(99, 600, word, mode=mode)
+
+
+def scan_clauses_and_word(word):
+    return scan_first_page(draw_pdf(lambda canvas: draw_clauses_and_word(canvas, word=word)))
+
+
+@pytest.mark.parametrize("method", ["pixelation", "checkerboard", "hatching", "half blur"])
+@pytest.mark.parametrize("word", ["αβγδε", "Иван"])
+def test_obscured_word_of_another_script_is_omitted(word, method):
+    scan = scan_clauses_and_word(word)
+    if method == "half blur":
+        blur_area(scan, (112, 842 - 611, 132, 842 - 596), radius=6)
+    else:
+        scan.paste(*obscure_amount(scan, method))
+    expected_text = " ".join([*CLAUSE * 5, "[illegible]"])
+    assert read_searchable_scan(scan, draw_clauses_and_word, word=word) == expected_text
+
+
+@pytest.mark.parametrize(
+    ("printed_word", "layer_word", "expected_word"),
+    [
+        ("Seller", "Buyer", "[illegible]"),
+        ("Lessee", "Lessor", "[illegible]"),
+        ("Jones", "Smith", "[illegible]"),
+        ("Lessee", "Lessce", "Lessce"),
+        ("Müller", "Müller", "Müller"),
+    ],
+)
+def test_word_that_was_retyped_in_the_scan_is_omitted(printed_word, layer_word, expected_word):
+    text = read_searchable_scan(
+        scan_clauses_and_word(printed_word), draw_clauses_and_word, word=layer_word
+    )
+    assert text == " ".join([*CLAUSE * 5, expected_word])
+
+
+@pytest.mark.parametrize(("layer_offset", "keeps_layer"), [(0, True), (9, False), (30, False)])
+def test_greek_fax_with_many_erased_words_keeps_only_an_aligned_layer(layer_offset, keeps_layer):
+    line = "ο μισθωτής πληρώνει το ενοίκιο"
+
+    def draw_page(canvas, mode=0):
+        register_unicode_font()
+        canvas.setFont("DejaVu", 10)
+        canvas.drawString(72, 760, "No.", mode=0)
+        for index in range(12):
+            canvas.drawString(72 + layer_offset * bool(mode), 700 - 14 * index, line, mode=mode)
+            if mode:
+                canvas.drawString(300, 700 - 14 * index, "Νίκος", mode=mode)
+
+    text = read_searchable_scan(convert_to_fax(scan_first_page(draw_pdf(draw_page))), draw_page)
+    assert "Νίκος" not in text
+    assert text.count(line) == 12 * keeps_layer

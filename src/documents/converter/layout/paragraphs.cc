@@ -50,7 +50,7 @@ std::string_view EndWrappedLine(std::string& text, const std::string& next) {
 
 bool IsInDictionary(const std::u32string& word) {
   static const std::string dictionary = ReadFile("/usr/share/dict/american-english").value_or("");
-  static std::unordered_map<std::u32string, bool> results_by_word;
+  thread_local std::unordered_map<std::u32string, bool> results_by_word;
   const auto [result, is_new] = results_by_word.try_emplace(word);
   if (is_new) {
     const std::string line = "\n" + ConvertToUtf8(word) + "\n";

@@ -3,17 +3,24 @@
 #include <unicode/uchar.h>
 #include <unicode/uscript.h>
 
+#include <array>
 #include <cmath>
 #include <complex>
 #include <numbers>
 #include <span>
 #include <utility>
 
+#include "documents/converter/layout/paragraphs.h"
 #include "documents/converter/pdf/pdf_word_pixels.h"
 #include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
+
+// The side and line margins of the crops in which a word is recognized. A layer's positions and
+// font sizes are approximate, so later attempts have wider margins.
+constexpr std::array kCropMarginsEm = {std::pair(0.2, 0.0), std::pair(0.3, 0.25),
+                                       std::pair(1.5, 0.05), std::pair(3.0, 0.5)};
 
 // Returns the ASCII letters and digits of `text`, with one code for those that OCR confuses. The
 // language of another letter may not be installed.
@@ -78,6 +85,33 @@ std::u32string GetWordText(std::span<const PdfGlyph> word) {
   return text;
 }
 
+// Returns the letters of `text` in lower case.
+std::u32string FoldLetters(std::u32string text) {
+  std::erase_if(text, [](char32_t code) { return !u_isalpha(static_cast<UChar32>(code)); });
+  std::ranges::transform(text, text.begin(), u_tolower);
+  return text;
+}
+
+// Returns whether the scan clearly shows another word in place of `word`, which has no digit. A
+// similar reading can be an error of either OCR, unless both are English words.
+bool IsWordRetyped(std::span<const PdfGlyph> word, size_t max_distance,
+                   const RegionRecognizer& recognize_region) {
+  constexpr size_t kMinLetterCount = 3;
+  const std::u32string letters = FoldLetters(GetWordText(word));
+  std::u32string previous_reading;
+  for (const auto& [side_margin_em, line_margin_em] : std::span(kCropMarginsEm).first(2)) {
+    const RegionText result = recognize_region(GetWordRegion(word, side_margin_em, line_margin_em));
+    const std::u32string reading = FoldLetters(ConvertToUtf32(result.text));
+    if (!result.is_confident || reading.size() < kMinLetterCount || reading.contains(letters) ||
+        letters.contains(reading) || (!previous_reading.empty() && reading != previous_reading))
+      return false;
+    previous_reading = reading;
+  }
+  return (IsInDictionary(letters) && IsInDictionary(previous_reading)) ||
+         ComputeSubstringDistance(NormalizeCharacters(letters),
+                                  NormalizeCharacters(previous_reading)) > max_distance;
+}
+
 // Returns whether the scan shows `word`.
 bool IsWordLegible(std::span<const PdfGlyph> word, WordAppearance appearance,
                    const RegionRecognizer& recognize_region) {
@@ -85,20 +119,20 @@ bool IsWordLegible(std::span<const PdfGlyph> word, WordAppearance appearance,
   const bool is_printed = appearance == WordAppearance::kPrinted;
   const std::u32string text = GetWordText(word);
   const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
-  if (is_printed && !has_digit) return true;
   const std::string expected = NormalizeCharacters(text);
   const size_t non_ascii_count = std::ranges::count_if(text, u_isalnum) - expected.size();
   // Any tolerance in a number would disclose a blurred digit.
   const size_t max_distance =
       has_digit ? 0 : std::min<size_t>(expected.size() / 3, 2) + non_ascii_count;
-  if (expected.size() <= max_distance) return true;
+  if (expected.size() <= max_distance) return appearance != WordAppearance::kPatterned;
+  if (is_printed && !has_digit) return !IsWordRetyped(word, max_distance, recognize_region);
   size_t min_distance = expected.size();
   int confident_mismatch_count = 0;
   // A rule can prevent recognition, but erasing a skewed one also erases parts of letters.
   for (const bool erases_rules : {false, true}) {
-    // A layer's positions and font sizes are approximate, so later attempts have wider margins.
-    for (const auto& [side_margin_em, line_margin_em] :
-         {std::pair(0.2, 0.0), std::pair(0.3, 0.25), std::pair(1.5, 0.05), std::pair(3.0, 0.5)}) {
+    for (const auto& [side_margin_em, line_margin_em] : kCropMarginsEm) {
+      // A wide crop can match a part of an adjacent word.
+      if (side_margin_em > 1 && appearance == WordAppearance::kPatterned) continue;
       ImageRegion region = GetWordRegion(word, side_margin_em, line_margin_em);
       region.erases_rules = erases_rules;
       const RegionText result = recognize_region(region);
@@ -158,6 +192,23 @@ bool IsLayerAligned(std::span<const std::span<const PdfGlyph>> words,
   return 3 * match_count > 2 * neighbor_indexes.size();
 }
 
+// Returns whether most words of the layer are printed in a script other than Latin, and start and
+// end where those of `page_image` do. Tesseract may lack their language.
+bool IsNonLatinLayerAligned(std::span<const std::span<const PdfGlyph>> words,
+                            std::span<const WordAppearance> appearances, Pix* page_image) {
+  size_t word_count = 0, match_count = 0;
+  for (size_t index = 0; index < words.size(); ++index) {
+    const PdfGlyph& first = words[index][0];
+    if (!first.is_in_ocr_layer || !u_isalpha(static_cast<UChar32>(first.text[0])) ||
+        appearances[index] == WordAppearance::kBlurred)
+      continue;
+    ++word_count;
+    match_count += IsNonLatinLetter(first) && appearances[index] == WordAppearance::kPrinted &&
+                   HasBlankEnds(page_image, words[index]);
+  }
+  return 2 * match_count > word_count;
+}
+
 // Returns the mean clockwise angle in radians between the layer's lines and the nearest axis. It
 // uses positions, because a layer can have upright words along a skewed line.
 double EstimateSkew(std::span<const PdfGlyph> glyphs) {
@@ -206,9 +257,11 @@ Status VerifyOcrLayer(Image page_image, PdfDrawing& drawing) {
   const std::vector<PdfGlyph> glyphs = drawing.glyphs;
   const std::vector<std::span<const PdfGlyph>> words = SplitWords(glyphs);
   const std::vector<WordAppearance> appearances = ClassifyWordPixels(page_image.get(), words);
+  const bool can_be_misaligned =
+      drawing.has_many_blank_words && !IsNonLatinLayerAligned(words, appearances, page_image.get());
   SEQSPLIT_ASSIGN_OR_RETURN(const RegionRecognizer recognize_region,
                             CreateRegionRecognizer(std::move(page_image)));
-  if (drawing.has_many_blank_words &&
+  if (can_be_misaligned &&
       !IsLayerAligned(words, appearances, drawing.hidden_glyphs, recognize_region)) {
     std::erase_if(drawing.glyphs, [](const PdfGlyph& glyph) { return glyph.is_in_ocr_layer; });
     drawing.has_ocr_layer = false;

@@ -24,6 +24,7 @@ constexpr double kMaxGapInkShare = 0.45;  // Relative to the window's column wit
 constexpr int kMaxStrokeWidth = 8;
 // Relative to the upper quartile of the page's words. See journal/bugs/blurred-words-of-a-fax.md.
 constexpr double kMinRelativeInk = 0.55, kMaxBlurredRelativeEdge = 0.33;
+constexpr double kMaxRelativeInk = 1.5;  // A scribble has more.
 
 using SampleColumn = std::array<int, kColumnHeight>;
 
@@ -130,6 +131,46 @@ bool HasBlurredCharacter(std::span<const SampleColumn> columns, int contrast) {
   return false;
 }
 
+// Returns whether `is_match` holds for `min_count` adjacent `columns`, or for all of fewer.
+bool HasColumnRun(std::span<const SampleColumn> columns, size_t min_count, const auto& is_match) {
+  const auto count = static_cast<ptrdiff_t>(std::min(min_count, columns.size()));
+  return !std::ranges::search_n(columns, count, true, {}, is_match).empty();
+}
+
+// Returns whether `columns` have a gray area that is higher than a small letter and as wide, as a
+// blur or a mosaic leaves it. Print has `page_contrast`.
+bool HasGrayArea(std::span<const SampleColumn> columns, double page_contrast) {
+  constexpr int kMinWidth = 16, kMinHeight = 20;
+  constexpr double kMinGrayContrast = 0.06, kMaxGrayContrast = 0.5;
+  if (std::ssize(columns) < kMinWidth) return false;
+  // The lightest sample of noisy paper would make blank paper gray.
+  std::vector<int> samples;
+  for (const SampleColumn& column : columns)
+    samples.insert(samples.end(), column.begin(), column.end());
+  const auto upper_quartile = samples.begin() + std::ssize(samples) * 3 / 4;
+  std::ranges::nth_element(samples, upper_quartile);
+  const int paper = *upper_quartile;
+  return HasColumnRun(columns, kMinWidth, [&](const SampleColumn& column) {
+    const int gray_count = static_cast<int>(std::ranges::count_if(
+        column, [&](int value) { return paper - value > kMinGrayContrast * page_contrast; }));
+    return gray_count >= kMinHeight &&
+           paper - std::ranges::min(column) < kMaxGrayContrast * page_contrast;
+  });
+}
+
+// Returns whether `columns` have both ink and paper throughout, for more than the width of an
+// ideograph. The gap between two letters has at most a connecting stroke and an underline.
+bool HasPattern(std::span<const SampleColumn> columns) {
+  constexpr int kMinWidth = 40, kMinInkCount = 8, kMinPaperCount = 3;
+  const auto [darkest, lightest] = FindGrayRange(columns);
+  return std::ssize(columns) >= kWindowWidth &&
+         HasColumnRun(columns, kMinWidth, [&](const SampleColumn& column) {
+           const auto ink_count = std::ranges::count_if(
+               column, [&](int value) { return 2 * value < darkest + lightest; });
+           return ink_count >= kMinInkCount && kColumnHeight - ink_count >= kMinPaperCount;
+         });
+}
+
 // Returns the lowest stroke contrast among overlapping windows of `columns`.
 int MeasureWordContrast(std::span<const SampleColumn> columns) {
   if (columns.empty()) return 0;
@@ -187,15 +228,33 @@ std::vector<WordAppearance> ClassifyWordPixels(Pix* page_image,
   const double page_darkness = ComputeUpperQuartile(measurements, &WordMeasurements::mean_darkness);
   const double page_edge = ComputeUpperQuartile(measurements, &WordMeasurements::max_edge);
   std::vector<WordAppearance> appearances(words.size());
-  std::ranges::transform(measurements, appearances.begin(), [&](const WordMeasurements& word) {
+  for (size_t index = 0; index < words.size(); ++index) {
+    using enum WordAppearance;
+    const WordMeasurements& word = measurements[index];
     if (word.stroke_contrast > 0 && word.stroke_contrast >= kMinRelativeContrast * page_contrast &&
-        word.mean_darkness >= kMinRelativeInk * page_darkness)
-      return WordAppearance::kPrinted;
-    return word.has_soft_edges && word.max_edge < kMaxBlurredRelativeEdge * page_edge
-               ? WordAppearance::kBlurred
-               : WordAppearance::kUncertain;
-  });
+        word.mean_darkness >= kMinRelativeInk * page_darkness &&
+        word.mean_darkness <= kMaxRelativeInk * page_darkness) {
+      appearances[index] = kPrinted;
+      continue;
+    }
+    const std::vector<SampleColumn> columns = SampleWord(page_image, words[index]);
+    if ((word.has_soft_edges && word.max_edge < kMaxBlurredRelativeEdge * page_edge) ||
+        HasGrayArea(columns, page_contrast)) {
+      appearances[index] = kBlurred;
+    } else {
+      appearances[index] = HasPattern(columns) ? kPatterned : kUncertain;
+    }
+  }
   return appearances;
+}
+
+bool HasBlankEnds(Pix* page_image, std::span<const PdfGlyph> word) {
+  constexpr int kMaxSpeckCount = 2;
+  const std::vector<SampleColumn> columns = SampleWord(page_image, word);
+  const auto [darkest, lightest] = FindGrayRange(columns);
+  const auto is_ink = [&](int value) { return 2 * value < darkest + lightest; };
+  return !columns.empty() && std::ranges::count_if(columns.front(), is_ink) <= kMaxSpeckCount &&
+         std::ranges::count_if(columns.back(), is_ink) <= kMaxSpeckCount;
 }
 
 }  // namespace seqsplit

@@ -1,0 +1,34 @@
+# An OCR layer disclosed patterned, half-blurred and retyped words
+
+**Found by** the review of the known issues.
+
+**Symptom.** The layer gave the old text of a word that was retyped in the scan, and of a Greek or Cyrillic word under a pattern, a mosaic or a partial blur. A Greek fax with many erased words lost its whole layer to an English OCR, and was refused as illegible.
+
+**Cause.** A word without digits that looked like print was never read. A word of another script was omitted only if all of it was blurred. Only Latin words could show that a layer was aligned.
+
+**Fix.**
+
+- Every Latin word is recognized. It is `[illegible]` if two crops confidently agree on another word. A similar reading counts only if both are English words, so "Lessee" contradicts "Lessor" but not "Lessce".
+- A gray area of a letter's size makes a word of any script illegible. So does ink without gaps, unless OCR confirms the word in a narrow crop; a wide crop had found "the" in its neighbours.
+- A word with 1.5 times the page's usual ink is verified by OCR, as a scribble needs.
+- A layer of another script is aligned if most of its words start and end at blank paper.
+
+**Results.** Disclosed words of 20 on a synthetic page of 260, with a text that was not used for the thresholds. No paper was scanned.
+
+| Cover | Latin, before | After | Greek, before | After |
+|---|---|---|---|---|
+| Half blur | 7 | 1 | 20 | 0 |
+| Gray mosaic | 1 | 0 | 16 | 1 |
+| Noise, checkerboard, hatching (60 words) | 2 | 1 | 60 | 2 |
+| Scribble | 12 | 0 | 20 | 20 |
+| Fine 1-bit mosaic | 5 | 5 | 20 | 20 |
+| Retyped: clean, JPEG, fax | 17, 17, 17 | 1, 3, 7 | | |
+
+No legible word was lost on 45 pages: regular, bold and mixed type, as fax, JPEG, skewed and underlined, offset, dotted, shaded, gray and noisy scans.
+
+**Failed attempts.** A gray area of 14 samples' height took 6 gray bold words for blurs; it needs 20. Neither the ink test nor the gap test separates a Greek scribble or fine mosaic from bold print, as the table shows.
+Omitting each printed word that Tesseract cannot read would find the Latin mosaic, but would lose handwriting that the scanner read. It was not built. That is already the price for numbers, where an unreadable one can be an edited one.
+
+**Cost.** Those 66 pages took 83 s of CPU time instead of 41 s, one run each on a loaded host.
+
+**Tests.** The last three tests of `tests/documents/test_documents_pdf_scans.py`.

@@ -19,6 +19,6 @@ An OCR layer paints nothing. [Its words need another check](losses-after-pdf-ren
 **Cost.** The 397 pages of Valgrind's manual took 1.1 s. With rendering they took 11.0 s of CPU time, and 7.9 s once freed bitmaps stayed in the heap, on a loaded machine. Up to four threads share the pages.
 Skipping the check after a time budget would disclose text, so a slow file reports progress as OCR does, and is refused after 300 s.
 
-**Limits.** A font with blank glyphs counts as visible.
+**Limits.** A font with blank glyphs counted as visible, until [a later fix](blank-glyphs-were-read.md).
 
 **Tests.** `tests/documents/test_documents_pdf_visibility.py`; 17 of its first 29 cases failed before.

@@ -13,7 +13,9 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
 | A disabled account in a directory outage; the audit log's gaps | By design, and without expected failures: an outage must not sign the office out, no reply waits for a read's entry, and a client without a key must not fill the log |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
-| A patterned word of another script in an OCR layer | Its language may not be installed, so a failed recognition is no evidence ([blurred-word-in-an-ocr-layer.md](blurred-word-in-an-ocr-layer.md)) |
+| A scribble or a fine mosaic in a scan with an OCR layer; a number that Tesseract cannot read | Their pixels resemble bold print or handwriting, and the language may not be installed ([ocr-layer-disclosed-obscured-words.md](ocr-layer-disclosed-obscured-words.md)) |
+| An illegible picture after a label | A signature has the same drawing ([picture-in-a-sentence-had-no-warning.md](picture-in-a-sentence-had-no-warning.md)) |
+| Prose beside a table | A column of remarks has the same drawing, and reading by columns separated amounts from their labels ([pdf-amounts-left-their-labels.md](pdf-amounts-left-their-labels.md)) |
 | Word text under a box that LibreOffice omits or lays out differently | Only Word with the author's fonts has the author's layout ([text-under-a-box.md](text-under-a-box.md)) |
 | A large label that forms a word with the next | "C over" has the drawing of the ordinary drop caps "T here" and "S hall" ([drop-cap-left-a-name.md](drop-cap-left-a-name.md)) |
 | A court caption without "v." or a divider, above signature blocks | The parties' names above their blocks have the same drawing, and need that order ([caption-above-signature-blocks.md](caption-above-signature-blocks.md)) |
@@ -24,9 +26,8 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A mail that is cut after a sentence, or fits a language under another Latin label | Its bytes are also those of a correct mail ([mail-cut-at-a-line-end.md](mail-cut-at-a-line-end.md), [latin-label-mix-up.md](latin-label-mix-up.md)) |
 | A warning for a complete mail without a signature or a last full stop | Its bytes are also those of a cut mail, and a missing warning is the worse error ([signed-mail-seemed-cut.md](signed-mail-seemed-cut.md)) |
 | Ticks and crosses between two lines | A chart's markers are in no line either ([tick-between-lines-lost-silently.md](tick-between-lines-lost-silently.md)) |
-| A LibreOffice watermark | It needs OCR of large, slanted, pale polygons behind other text ([watermark-left-out-silently.md](watermark-left-out-silently.md)). Not attempted |
+| A LibreOffice watermark in small letters | OCR is uncertain about them ([watermark-left-out-silently.md](watermark-left-out-silently.md)) |
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
-| An amount that a tracked change covers in part; a superscript | The converter would have to widen the change to the whole amount ([comment-confirmed-a-citation.md](comment-confirmed-a-citation.md)). Not attempted |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. [Spares on disk](../faults-at-full-load.md) cover two lost machines in the simulator, but not every 3-3 partition |
 

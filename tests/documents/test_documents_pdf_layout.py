@@ -1,7 +1,7 @@
 """Spacing, headings, icons, initials and page margins as other programs print them."""
 
 import pytest
-from document_support import convert, draw_pdf
+from document_support import convert, draw_pdf, export_with_libreoffice
 
 from documents.test_documents_pdf_drawing import CLAUSE, draw_lines, read_words
 
@@ -269,3 +269,24 @@ def test_narrow_cells_below_columns_do_not_make_the_columns_a_table():
 
     clause, row = " ".join(lines), "| 1200 " * 11 + "|"
     assert read_words(paint) == f"The tenant {clause} The landlord {clause} {row} {row}"
+
+
+def export_watermarks(tmp_path, cases):
+    """Returns a PDF of two pages for each of `cases`, a text and its rotation in degrees."""
+    paths = [tmp_path / f"{index}.rtf" for index in range(len(cases))]
+    for path, (text, degrees) in zip(paths, cases, strict=True):
+        values = {"shapeType": 136, "gtextUNICODE": text, "fGtext": 1, "fLine": 0}
+        values |= {"fillColor": 0xC0C0C0, "rotation": degrees << 16}
+        shape = "".join(rf"{{\sp{{\sn {name}}}{{\sv {value}}}}}" for name, value in values.items())
+        box = r"\shpleft0\shptop3000\shpright8000\shpbottom6000\shpwr3"
+        page = rf"{{\shp{{\*\shpinst{box}{shape}}}}}The rent is 500.\par"
+        path.write_text(rf"{{\rtf1 {page}\page {page}}}")
+    return export_with_libreoffice(paths, "pdf")
+
+
+def test_watermark_of_libreoffice_is_read_once(tmp_path):
+    cases = [("DRAFT", 315), ("VOID", 0), ("CONFIDENTIAL", 315), ("DO NOT COPY", 45)]
+    for (text, _), pdf_bytes in zip(cases, export_watermarks(tmp_path, cases), strict=True):
+        document = convert(pdf_bytes)
+        assert document["text"].count(text) == 1, document
+        assert document["warnings"] == []

@@ -1,11 +1,17 @@
 """PDF text is read only if a rendering of its page shows it."""
 
+import io
+
 import pytest
 from document_support import convert, draw_pdf, scan_first_page
+from fontTools.ttLib import TTFont as FontFile
+from fontTools.ttLib.tables._g_l_y_f import Glyph
 from PIL import Image, ImageDraw, ImageFilter
 from reportlab.lib.colors import toColor
 from reportlab.lib.utils import ImageReader
-from reportlab.pdfbase.pdfdoc import PDFArray, PDFDictionary, PDFName
+from reportlab.pdfbase.pdfdoc import PDFArray, PDFDictionary, PDFName, PDFStream
+from reportlab.pdfbase.pdfmetrics import registerFont
+from reportlab.pdfbase.ttfonts import TTFont
 
 from documents.test_documents_cascade import measure_peak_memory
 from documents.test_documents_pdf_drawing import CLAUSE, read_words
@@ -331,3 +337,39 @@ def test_patterned_stencil_mask_hides_the_words_of_an_ocr_layer():
         draw_clauses_and_fee(canvas, mode=3)
 
     assert read_words(paint) == " ".join([*CLAUSE * 5, "Fee [illegible] due"])
+
+
+def test_letters_whose_embedded_glyphs_are_blank_are_omitted():
+    font_file = FontFile(TTFont("DejaVu", "DejaVuSans.ttf").face.filename)
+    for letter in "VOID":
+        font_file["glyf"][letter] = Glyph()
+    font_bytes = io.BytesIO()
+    font_file.save(font_bytes)
+    font_bytes.seek(0)
+    font = TTFont("Blank", font_bytes)
+    font.face.name = b"Blank"  # reportlab registers one font for each face name.
+    registerFont(font)
+
+    def paint(canvas):
+        canvas.setFont("Blank", 12)
+        canvas.drawString(72, 700, "Fee 9,876 due")
+        canvas.drawString(72, 680, "VOID")
+
+    document = convert(draw_pdf(paint))
+    assert document["text"] == "Fee 9,876 due"
+    assert "invisible" in str(document["warnings"])
+
+
+@pytest.mark.parametrize(("operators", "expected_text"), [("", ""), ("0 0 400 700 re f", " aaa")])
+def test_type3_letters_are_read_only_if_they_paint(operators, expected_text):
+    def paint(canvas):
+        draw_fee(canvas)
+        procedure = canvas._doc.Reference(PDFStream(content=f"500 0 d0 {operators}"))
+        font = {"Type": "/Font", "Subtype": "/Type3", "FirstChar": 97, "LastChar": 97}
+        font |= {"FontBBox": "[0 0 500 700]", "FontMatrix": "[.001 0 0 .001 0 0]"}
+        font |= {"Widths": "[500]", "Encoding": "<< /Differences [97 /a] >>"}
+        font["CharProcs"] = PDFDictionary({"a": procedure})
+        canvas._doc.idToObject["BasicFonts"].dict["T3"] = canvas._doc.Reference(PDFDictionary(font))
+        canvas.addLiteral("BT /T3 12 Tf 72 300 Td (aaa) Tj ET")
+
+    assert read_words(paint) == "Fee 9,876 due" + expected_text

@@ -112,3 +112,15 @@ def test_empty_cells_of_a_subheading_and_a_total_have_no_warning():
     rows = [["Item", "Hours", "Sum"], ["Repairs"], ["Roof", "2", "$90"], ["Door", "1", "$45"]]
     rows += [["Total", "", "$135"]]
     assert convert(draw_pdf(lambda canvas: draw_rows(canvas, rows)))["warnings"] == []
+
+
+@pytest.mark.parametrize(
+    ("label", "has_warning"),
+    [("The fee is $", True), (f"Pay within{24 * ' '}days", True), ("Signed by:", False)],
+)
+def test_illegible_picture_inside_a_sentence_has_a_warning(label, has_warning):
+    def paint(canvas):
+        draw_lines(canvas, [*CLAUSE, "", "", label], y=600)
+        canvas.drawImage(ImageReader(io.BytesIO(build_picture())), 140, 540, 60, 20)
+
+    assert ("pictures" in str(convert(draw_pdf(paint))["warnings"])) == has_warning

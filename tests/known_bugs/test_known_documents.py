@@ -1,6 +1,6 @@
 """The README's known issues that give the model a wrong text."""
 
-import random
+import io
 
 import pytest
 from document_support import (
@@ -8,17 +8,25 @@ from document_support import (
     build_paragraph,
     convert,
     draw_pdf,
-    export_with_libreoffice,
-    scan_first_page,
 )
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
 from documents.test_documents_pdf_cells import build_gapped_row_pdf
 from documents.test_documents_pdf_drawing import CLAUSE, draw_lines
-from documents.test_documents_pdf_layout import draw_drop_cap, draw_tick_between_lines
-from documents.test_documents_pdf_visibility import blur_amount, draw_clauses_and_fee
+from documents.test_documents_pdf_layout import (
+    draw_drop_cap,
+    draw_tick_between_lines,
+    export_watermarks,
+)
+from documents.test_documents_pdf_scans import (
+    draw_clauses_and_word,
+    read_searchable_scan,
+    scan_clauses_and_word,
+)
+from documents.test_documents_pdf_visibility import blur_amount
 from documents.test_documents_shapes import WHITE_BOX, build_anchor, build_rtf_with_box
+from documents.test_documents_warnings import build_picture
 from known_issues import check_known_issue, mark_known_issue
 from PIL import Image
 from reportlab.lib.utils import ImageReader
@@ -93,34 +101,54 @@ def test_pdf_tick_between_two_lines_is_read():
     check_known_issue("✓" in text, text)
 
 
-@mark_known_issue("LibreOffice draws a watermark as polygons, which OCR does not read")
-def test_pdf_watermark_of_libreoffice_is_read(tmp_path):
-    properties = {"shapeType": 136, "gtextUNICODE": "DRAFT", "fGtext": 1, "fLine": 0}
-    properties |= {"fillColor": 0xC0C0C0, "rotation": 315 << 16}
-    shape = "".join(rf"{{\sp{{\sn {name}}}{{\sv {value}}}}}" for name, value in properties.items())
-    box = r"\shpleft0\shptop3000\shpright8000\shpbottom7000\shpwr3"
-    path = tmp_path / "lease.rtf"
-    path.write_text(rf"{{\rtf1 {{\shp{{\*\shpinst{box}{shape}}}}}The rent is 500.\par}}")
-    document = convert(export_with_libreoffice([path], "pdf")[0])
-    assert "DRAFT" in document["text"] or "watermark" in str(document["warnings"])
-    check_known_issue("DRAFT" in document["text"], document["text"])
+@mark_known_issue("the cells of a fine mosaic resemble strokes, and OCR cannot verify Greek")
+def test_greek_word_under_a_fine_mosaic_is_omitted_from_an_ocr_layer():
+    scan = scan_clauses_and_word("αβγδε")
+    _, bounds = blur_amount(scan)
+    patch = scan.convert("L").crop(bounds)
+    mosaic = patch.reduce(5).point(lambda value: 255 * (value > 165))
+    scan.paste(mosaic.resize(patch.size, Image.Resampling.NEAREST), bounds)
+    text = read_searchable_scan(scan, draw_clauses_and_word, word="αβγδε")
+    assert text.startswith(CLAUSE[0])
+    check_known_issue("αβγδε" not in text, text)
 
 
-@mark_known_issue("only Latin letters and digits of an OCR layer are compared with the scan")
-def test_patterned_greek_word_is_omitted_from_an_ocr_layer():
-    scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
-    patch, position = blur_amount(scan)
-    noise = random.Random(1).randbytes(patch.width * patch.height)
-    scan.paste(Image.frombytes("L", patch.size, noise), position)
+@mark_known_issue("a number that Tesseract cannot read can also be an obscured one")
+def test_number_in_unusual_digits_keeps_the_text_of_its_ocr_layer():
+    text = read_searchable_scan(scan_clauses_and_word("➈➇➆"), draw_clauses_and_word, word="9876")
+    assert text.startswith(CLAUSE[0])
+    check_known_issue("9876" in text, text)
+
+
+@mark_known_issue("OCR is uncertain about stretched small letters")
+def test_pdf_watermark_in_lower_case_is_read(tmp_path):
+    document = convert(export_watermarks(tmp_path, [("Do not copy", 45)])[0])
+    assert "Do not copy" in document["text"] or "watermark" in str(document["warnings"])
+    check_known_issue("Do not copy" in document["text"], document["text"])
+
+
+@mark_known_issue("prose beside a table has the drawing of a column of remarks")
+def test_pdf_prose_beside_a_table_is_not_interleaved():
+    lines = ["The tenant pays the charges on", "the right by the first day of", "each month."]
 
     def paint(canvas):
-        canvas.drawImage(ImageReader(scan), 0, 0, 595, 842)
-        for index, line in enumerate(CLAUSE * 5):
-            canvas.drawString(72, 760 - 14 * index, line, mode=3)
-        canvas.drawString(100, 600, "αβγδ", mode=3)
+        draw_lines(canvas, lines)
+        draw_lines(canvas, ["Rent", "Heat", "Water"], x=330)
+        draw_lines(canvas, ["$900", "$80", "$20"], x=430)
 
     text = convert(draw_pdf(paint))["text"]
-    check_known_issue("αβγδ" not in text, text)
+    assert "| Heat | $80 |" in text
+    check_known_issue(" ".join(lines) in " ".join(text.split()), text)
+
+
+@mark_known_issue("a handwritten value after a label has the drawing of a signature")
+def test_pdf_illegible_picture_after_a_label_has_a_warning():
+    def paint(canvas):
+        draw_lines(canvas, [*CLAUSE, "", "", "Amount:"], y=600)
+        canvas.drawImage(ImageReader(io.BytesIO(build_picture())), 140, 540, 60, 20)
+
+    document = convert(draw_pdf(paint))
+    check_known_issue(document["warnings"], document["text"])
 
 
 @mark_known_issue("covered text is found only under a shape that LibreOffice draws")

@@ -50,6 +50,13 @@ struct PdfSmallPath {
   std::vector<Rectangle> vertices;  // If it is a stroke of one or two straight lines.
 };
 
+// A large filled path with several shapes, as a watermark has.
+struct PdfLettering {
+  std::vector<std::vector<Rectangle>> polygons;
+  size_t painted_area_count = 0;  // Up to and including its own.
+  bool is_white = false;
+};
+
 // What a reader sees of a page, in points from the top left corner as displayed.
 struct PdfDrawing {
   Rectangle page_box;
@@ -62,6 +69,7 @@ struct PdfDrawing {
   std::vector<Rectangle> field_boxes;
   std::vector<TaggedRow> tagged_rows;
   std::vector<PdfSmallPath> small_paths;
+  std::vector<PdfLettering> letterings;
   std::vector<std::pair<int, Rectangle>> images;  // With the object number, or -1 if inline.
   // Indexes of `images` with a 1-bit mask, in which a scanner can store text over a background.
   std::set<size_t> foreground_image_indexes;
@@ -69,7 +77,6 @@ struct PdfDrawing {
   int outline_segment_count = 0;    // Curves of filled paths, as in text converted to outlines.
   bool has_hidden_text = false;
   bool has_paint_after_image = false;  // A path or an annotation can cover a part of a scan.
-  bool has_drawn_lettering = false;    // One large path has several shapes, as a watermark has.
   bool has_unread_icon = false;        // A small path in a line of text is not read as a character.
   bool has_ambiguous_line = false;     // A line crosses glyphs that are not marked as deleted.
   // Many words of the OCR layer are on blank paper: they were erased, or it is misaligned.

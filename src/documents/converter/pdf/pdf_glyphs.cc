@@ -2,6 +2,7 @@
 
 #include <GfxFont.h>
 #include <GfxState.h>
+#include <unicode/uchar.h>
 
 #include <cmath>
 #include <numbers>
@@ -62,6 +63,8 @@ GlyphProbe BuildProbe(GfxState* state, const PaintedGlyph& painted, GlyphFrame f
   }
   state->transform(frame.x, frame.y, &page_frame.x, &page_frame.y);
   probe.user_frame = frame;
+  // A ligature can be followed by a blank glyph without an advance for each further letter.
+  probe.needs_outline = width > 0.1 * glyph.font_size && std::ranges::any_of(glyph.text, u_isalnum);
   if (glyph.text == U"█") probe.role = GlyphProbe::Role::kBackground;
   if (painted.is_transparent || glyph.text == U" ") probe.role = GlyphProbe::Role::kUnpainted;
   return probe;

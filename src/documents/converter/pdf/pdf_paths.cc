@@ -214,7 +214,16 @@ void RecordPath(GfxState* state, bool is_filled, PdfDrawing& drawing, PageLines&
   const GfxPath& path = *state->getPath();
   for (int index = 0; index < path.getNumSubpaths(); ++index)
     RecordSubpath(state, *path.getSubpath(index), is_filled, drawing, page_lines);
-  drawing.has_drawn_lettering |= is_filled && CanBeLettering(state, path);
+  if (!is_filled || !CanBeLettering(state, path)) return;
+  constexpr double kMinWhiteLevel = 0.98;
+  const std::optional<GfxRGB> color = GetFillColor(state);
+  PdfLettering& lettering = drawing.letterings.emplace_back();
+  lettering.painted_area_count = drawing.painted_areas.size();
+  lettering.is_white = color && colToDbl(std::min({color->r, color->g, color->b})) > kMinWhiteLevel;
+  for (int index = 0; index < path.getNumSubpaths(); ++index) {
+    const GfxSubpath& subpath = *path.getSubpath(index);
+    lettering.polygons.push_back(FlattenOutline(MeasureSubpath(state, subpath), subpath));
+  }
 }
 
 }  // namespace seqsplit

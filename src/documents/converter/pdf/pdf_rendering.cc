@@ -1,10 +1,13 @@
 #include "documents/converter/pdf/pdf_rendering.h"
 
+#include <GfxFont.h>
 #include <GfxState.h>
 #include <PDFDoc.h>
+#include <Parser.h>
 #include <SplashOutputDev.h>
 #include <splash/Splash.h>
 #include <splash/SplashBitmap.h>
+#include <splash/SplashFont.h>
 #include <splash/SplashPath.h>
 #include <splash/SplashPattern.h>
 
@@ -100,6 +103,17 @@ void AppendSubpath(GfxState& state, const GfxSubpath& subpath) {
   if (subpath.isClosed()) state.closePath();
 }
 
+// Returns whether the procedure of a glyph only states its width.
+bool IsType3GlyphBlank(Gfx8BitFont& font, CharCode code) {
+  Object procedure = font.getCharProc(static_cast<int>(code));
+  if (!procedure.isStream()) return false;
+  Parser parser(nullptr, &procedure, /*allowStreamsA=*/false);
+  for (Object token = parser.getObj(); !token.isEOF(); token = parser.getObj()) {
+    if (token.isCmd() && !token.isCmd("d0") && !token.isCmd("d1")) return false;
+  }
+  return true;
+}
+
 // The objects that are filled with magenta, which shows where nothing covers them.
 enum class MarkedObjects : uint8_t { kNone, kProbes, kImages };
 
@@ -124,7 +138,7 @@ class ProbeRenderer : public SplashOutputDev {
     const auto entry = probes_by_key_.lower_bound({x, y, code});
     if (entry == probes_by_key_.end() || entry->first != GlyphProbe::Key(x, y, code)) return;
     const GlyphProbe* probe = probes_by_key_.extract(entry).mapped();
-    if (!probe) return;
+    if (!probe || (probe->needs_outline && IsGlyphBlank(*state, code))) return;
     if (is_clip_path) AppendQuadrilateral(*clip_path_, probe->user_frame);
     Splash& rasterizer = *getSplash();
     // A probe fills every pixel that it touches.
@@ -189,7 +203,25 @@ class ProbeRenderer : public SplashOutputDev {
   }
 
  private:
+  // Returns false for a font that is not embedded, or that cannot be loaded.
+  bool IsGlyphBlank(GfxState& state, CharCode code) {
+    GfxFont& font = *state.getFont();
+    const auto [entry, is_new] = is_blank_by_glyph_.try_emplace({*font.getID(), code});
+    if (!is_new) return entry->second;
+    if (font.getType() == fontType3) {
+      entry->second = IsType3GlyphBlank(static_cast<Gfx8BitFont&>(font), code);
+    } else if (Ref file_id{}; font.getEmbeddedFontID(&file_id)) {
+      doUpdateFont(&state);
+      SplashFont* rasterizer_font = getCurrentFont();
+      const std::unique_ptr<SplashPath> outline(
+          rasterizer_font ? rasterizer_font->getGlyphPath(static_cast<int>(code)) : nullptr);
+      entry->second = outline && outline->getLength() == 0;
+    }
+    return entry->second;
+  }
+
   bool marks_probes_;
+  std::map<std::pair<Ref, CharCode>, bool> is_blank_by_glyph_;
   // A counter would not identify a glyph, because Splash draws the cell of a pattern only once.
   std::multimap<GlyphProbe::Key, const GlyphProbe*> probes_by_key_;
   std::unique_ptr<SplashPath> clip_path_;

@@ -2,6 +2,7 @@
 
 // Visibility on a PDF page, from renderings with and without its text. Each glyph is rendered as a
 // solid quadrilateral, its probe, so the result depends on neither its shape nor installed fonts.
+// A letter or digit whose embedded glyph is blank has no probe.
 
 #include <memory>
 #include <span>
@@ -34,6 +35,8 @@ struct GlyphProbe {
   Key key;
   GlyphFrame user_frame, page_frame;
   Role role = Role::kText;
+  bool needs_outline =
+      false;  // It is a letter or digit with an advance, so a blank glyph hides it.
 };
 
 class PageRendering {

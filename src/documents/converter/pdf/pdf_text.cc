@@ -11,6 +11,7 @@
 #include <allheaders.h>
 #include <malloc.h>
 #include <splash/SplashBitmap.h>
+#include <unicode/uchar.h>
 
 #include <chrono>
 #include <cmath>
@@ -21,6 +22,7 @@
 #include "documents/converter/image/ocr.h"
 #include "documents/converter/layout/page_text.h"
 #include "documents/converter/pdf/pdf_annotations.h"
+#include "documents/converter/pdf/pdf_lettering.h"
 #include "documents/converter/pdf/pdf_ocr_layer.h"
 #include "documents/converter/pdf/pdf_words.h"
 
@@ -56,6 +58,7 @@ struct OcrRequest {
   std::set<int> font_ids;  // Of the text that needs OCR.
   bool can_be_decoration;  // See OcrPage.
   bool has_outline_text;
+  bool has_inline_picture;
 };
 
 // Renders a page without the text that is known already.
@@ -166,9 +169,26 @@ class PageReader {
 
 struct PagePictures {
   bool has_large = false;
-  bool has_small = false;  // In the body of the page, where it can be a stamp or a pasted amount.
-  bool has_icon = false;   // In a line of text, where it can be a check mark.
+  bool has_small = false;   // In the body of the page, where it can be a stamp or a pasted amount.
+  bool has_icon = false;    // In a line of text, where it can be a check mark.
+  bool has_inline = false;  // A small one is a part of a sentence, such as a handwritten amount.
 };
+
+// Returns whether `box` is between two words of a line, or beside a currency sign.
+bool IsInsideSentence(const Rectangle& box, std::span<const PdfGlyph> glyphs) {
+  constexpr double kMaxGapEm = 2;
+  bool follows_word = false, precedes_word = false;
+  for (const PdfGlyph& glyph : glyphs) {
+    const double gap = std::max(box.left - glyph.x - glyph.advance, glyph.x - box.right);
+    if (glyph.y < box.top || glyph.y > box.bottom + glyph.font_size / 2 || gap < -glyph.advance ||
+        gap > kMaxGapEm * glyph.font_size)
+      continue;
+    const auto code = static_cast<UChar32>(glyph.text[0]);
+    if (u_charType(code) == U_CURRENCY_SYMBOL) return true;
+    (glyph.x < box.left ? follows_word : precedes_word) |= u_isalnum(code) != 0;
+  }
+  return follows_word && precedes_word;
+}
 
 // On a page of text, a picture that an earlier page had is a letterhead, as is a small one near the
 // top or the bottom. Those do not count.
@@ -195,6 +215,8 @@ PagePictures ClassifyPictures(const PdfDrawing& drawing, std::set<int>& seen_ima
     } else if (longer_side > kMaxIconPictureSide) {
       pictures.has_small =
           pictures.has_small || is_in_body || std::ranges::any_of(drawing.glyphs, is_in_line);
+      pictures.has_inline =
+          pictures.has_inline || (is_in_body && IsInsideSentence(box, drawing.glyphs));
     } else {
       pictures.has_icon = pictures.has_icon || std::ranges::any_of(drawing.glyphs, is_in_line);
     }
@@ -311,6 +333,8 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
   std::vector<OcrRequest> requests;
   std::vector<int> ocr_page_numbers;
   std::set<int> seen_image_ids, seen_outline_sizes;
+  LetteringReader lettering_reader;
+  std::vector<std::pair<int, std::string>> watermarks;  // With their page numbers.
   PageReader reader(bytes, pdf->getNumPages());
   std::chrono::steady_clock::duration rendering_time{};  // Excludes pages with an OCR layer.
   auto next_report_time = std::chrono::steady_clock::now() + kProgressInterval;
@@ -362,15 +386,24 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
         drawing.outline_segment_count >= kMinOutlineSegmentCount &&
         (seen_outline_sizes.insert(drawing.outline_segment_count).second ||
          drawing.glyphs.size() <= kMaxStampGlyphCount);
-    if (drawing.has_drawn_lettering && drawing.outline_segment_count < kMinOutlineSegmentCount)
-      add_warning("Answers do not cover a large drawing, such as a watermark, on these pages");
+    if (drawing.outline_segment_count < kMinOutlineSegmentCount) {
+      bool has_unread_lettering = false;
+      for (const PdfLettering& lettering : drawing.letterings) {
+        const std::optional<std::string> text = lettering_reader.ReadText(lettering, drawing);
+        has_unread_lettering |= !text;
+        if (text) watermarks.emplace_back(number, *text);
+      }
+      if (has_unread_lettering)
+        add_warning("Answers do not cover a large drawing, such as a watermark, on these pages");
+    }
     const bool can_be_decoration =
         !pictures.has_large && drawing.unmapped_font_ids.empty() && !pages[number - 1].empty();
     const bool needs_ocr = pictures.has_large || has_outline_text ||
                            !drawing.unmapped_font_ids.empty() ||
                            (pictures.has_small && ReserveSmallPictureOcr());
     if (needs_ocr) {
-      requests.push_back({number, drawing.unmapped_font_ids, can_be_decoration, has_outline_text});
+      requests.push_back({number, drawing.unmapped_font_ids, can_be_decoration, has_outline_text,
+                          pictures.has_inline});
       ocr_page_numbers.push_back(number);
     } else if (pages[number - 1].empty()) {
       add_warning("These pages have no text");
@@ -387,12 +420,19 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
     OcrPage& page = recognized_pages[index];
     // The result for a signature is noise.
     if (request.can_be_decoration && !request.has_outline_text && page.is_uncertain) page = {};
-    page.can_be_decoration = request.can_be_decoration;
+    page.can_be_decoration = request.can_be_decoration && !request.has_inline_picture;
+    if (request.has_inline_picture) page.is_blank = false;
   }
   Document document;
   AddOcrWarnings(document, recognized_pages, ocr_page_numbers);
   for (size_t index = 0; index < requests.size(); ++index) {
     MergeRecognizedText(pages[requests[index].page_number - 1], std::move(recognized_pages[index]));
+  }
+  for (auto& [number, text] : watermarks) {
+    // The first content of a page is its body.
+    std::vector<PageContent>& contents = pages[number - 1];
+    contents.resize(std::max<size_t>(contents.size(), 1) + 1);
+    contents.back().words.push_back({.text = std::move(text), .font_size = 1});
   }
   for (const auto& [sentence, numbers] : page_numbers_by_warning)
     AddPageWarning(document, sentence, numbers);

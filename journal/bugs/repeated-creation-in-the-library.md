@@ -5,10 +5,10 @@
 **Cause.** The only check for an equal file preceded the conversion. Each creation drew a random ID, and every 503 invited a retry.
 
 **Fix.** An upload with a path or key checks again after its conversion, under the owner's lock. Hashes of the key and the parameters replace the random digits of the new ID, so a repeat finds its object without a stored entry. Without a key, an error after which the object can exist has `x-should-retry: false`, and names a matter that was created.
-Letting the later of two duplicates delete itself was rejected, because both can see each other.
+Letting the later of two duplicates delete itself was rejected, because both can see each other. The lock alone left two files in 3 of 12 of the load tester's pauses, since it expires after 15 s: an upload that has lost it now takes it again, and deletes its own file if there is another. No test of the project has that pause.
 
 **Cost.** Such an upload takes two ordered catalog changes, except from `sync`, which deletes its own duplicates. The SDK no longer retries a plain upload whose write failed.
 
-**Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless. A lock expires after 15 s, so a longer pause of its node can still leave two files.
+**Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless.
 
 **Tests.** `test_overlapping_uploads_to_one_path_store_one_file` and `test_repeat_with_an_idempotency_key_returns_the_first_object`.

@@ -190,3 +190,15 @@ def test_matter_is_erased_when_its_own_retention_period_ends(ana):
         ana.request_json("POST", f"/v1/vector_stores/{matter_id}", {"expires_after": policy})
     wait_until(lambda: ana.list_matter_ids() == {kept_id})
     ana.request_json("GET", f"/v1/files/{file_id}", None, 404)
+
+
+def test_reader_searches_and_compares_with_the_header_but_stores_nothing(ana, ben):
+    matter_id = ana.create_matter()
+    ana.set_member(matter_id, ben, "read")
+    file_id = ana.upload_file(matter_id, b"The rent is 100.")["id"]
+    for path, body, status in [
+        (f"/v1/vector_stores/{matter_id}/search", {"query": "rent"}, 200),
+        ("/v1/comparisons", {"old_file_id": file_id, "new_text": "The rent is 200."}, 200),
+        ("/v1/responses", {"input": "Rent?"}, 403),
+    ]:
+        ben.request_json("POST", path, body, status, matter_id=matter_id)

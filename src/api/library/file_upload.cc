@@ -9,6 +9,7 @@
 #include "api/requests/document_conversion.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/wall_clock.h"
 #include "library/file_text.h"
 #include "tokenizer/utf8.h"
 
@@ -121,7 +122,8 @@ Status MergeUpload(const Upload& upload, FileInfo& stored) {
 
 // Returns the file that an earlier upload of the same bytes stored, if that had the same path or
 // Idempotency-Key.
-ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload) {
+ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload,
+                                                 const std::string& ignored_id = "") {
   const FileInfo& file = upload.file;
   const json path = GetPath(file);
   std::optional<FileInfo> equal_file;
@@ -133,6 +135,7 @@ ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload&
                       !ListSyncSources(stored).empty());
   };
   for (const auto& [id, stored] : table->files) {
+    if (id == ignored_id) continue;
     SEQSPLIT_ASSIGN_OR_RETURN(const bool has_key, upload.key.MatchId(id));
     if (has_key && stored->sha256 == file.sha256) return *stored;
     if (path.is_null() || stored->sha256 != file.sha256 || stored->name != file.name ||
@@ -192,6 +195,33 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
       !status && status.error().code != ErrorCode::kNotFound)
     return std::unexpected(status.error());
   return file;
+}
+
+// A repeat that overlaps the first upload waits for its lock.
+ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Library& library,
+                                               const Upload& upload, const FileText& text) {
+  const LibraryUser user = GetLibraryUser(context);
+  const auto run_exclusively = [&](const std::function<Status(int64_t)>& change) {
+    return library.GetRevisionAllocator().RunExclusively(
+        upload.file.owner_id, upload.file.sha256 + upload.file.name, 0, change);
+  };
+  std::optional<ApiResult<FileInfo>> file;
+  const int64_t start_unix_ms = ReadWallClockMs();
+  const Status status = run_exclusively([&](int64_t) {
+    file = StoreConversion(context, library, upload, text);
+    return Status();
+  });
+  if (!file) return std::unexpected(status.error());
+  if (status || !*file || GetLibraryIdTime((*file)->id) < start_unix_ms) return *std::move(file);
+  // The lock has expired, so a repeat can have stored a file, whose ID its client already has.
+  const std::string new_id = (*file)->id;
+  SEQSPLIT_RETURN_IF_ERROR(run_exclusively([&](int64_t) -> Status {
+    const auto other = FindEqualFile(library, upload, /*ignored_id=*/new_id);
+    if (!other || !*other || (*other)->error_code != (*file)->error_code) return {};
+    file = UpdateEqualFile(user, library, upload, (*other)->id);
+    return *file ? library.ReplaceFile(user, upload.file.owner_id, new_id, (*other)->id) : Status();
+  }));
+  return *std::move(file);
 }
 
 // Sets the error of `file` if its contents are the cause of a failure.
@@ -268,15 +298,7 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     // `seqsplit sync` deletes its own duplicates.
     if (!IsRepeatable(upload) || !upload.sync_source.is_null())
       return StoreConversion(context, library, upload, text);
-    // A repeat that overlaps the first upload waits for it. An expired lock costs only that.
-    std::optional<ApiResult<FileInfo>> file;
-    const Status status = library.GetRevisionAllocator().RunExclusively(
-        owner_id, upload.file.sha256 + upload.file.name, 0, [&](int64_t) {
-          file = StoreConversion(context, library, upload, text);
-          return Status();
-        });
-    if (!file) return std::unexpected(status.error());
-    return *std::move(file);
+    return StoreConversionExclusively(context, library, upload, text);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "api/answers/record_metadata.h"
 #include "api/audit/request_audit.h"
 #include "selection/selection_service.h"
+#include "selection/text_pattern.h"
 
 namespace seqsplit {
 namespace {
@@ -96,6 +97,15 @@ bool IsReviewStep(const wire::ResponseHeader& header) {
   return metadata.contains("review") && metadata["review"] == metadata["conversation"];
 }
 
+// Returns the role that a request needs in the matter of its header.
+MatterRole GetRequiredRole(const HttpRequest& request) {
+  static const TextPattern kPathsThatStoreNothing(
+      R"(^/v1/(?:checks|comparisons|documents|embeddings|exports|tokenize|)"
+      R"((?:vector_stores/[^/]+/)?search)\z)");
+  const bool only_reads = request.method == "GET" || kPathsThatStoreNothing.OccursIn(request.path);
+  return only_reads ? MatterRole::kRead : MatterRole::kEdit;
+}
+
 }  // namespace
 
 Route BuildLibraryWriteRoute(std::string method, std::string path_pattern, LibraryHandler handler) {
@@ -117,7 +127,7 @@ Awaitable<ApiStatus> OpenNamedMatters(RequestContext& context) {
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
     if (!matter_id.empty()) {
       SEQSPLIT_RETURN_IF_ERROR(
-          OpenMatter(context, library, matter_id, is_read ? MatterRole::kRead : MatterRole::kEdit));
+          OpenMatter(context, library, matter_id, GetRequiredRole(context.GetRequest())));
       if (!is_read) SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(matter_id));
       context.principal.matter_id = context.principal.context_matter_id = matter_id;
     }

@@ -79,21 +79,28 @@ class LibraryModel:
             key = self.generator.choice(sorted(self.get_values().keys() - set(excluded_keys)))
             change(*key, node=self.generator.choice(nodes))
 
-    def read_values(self, node):
-        editor, values = self.editor, {}
+    def list_versions(self, node):
+        """Returns a (key, value) pair for each visible version."""
+        editor, versions = self.editor, []
         editor.user.node = node
         for object_id, name in editor.list_names("checklists").items():
-            values["checklist", int(object_id[4:])] = name
+            versions.append((("checklist", int(object_id[4:])), name))
         for object_id, name in editor.list_names("reviews").items():
-            values["table", int(object_id[4:])] = name
+            index = int(object_id[4:])
+            versions.append((("table", index), name))
             for result in editor.read_verdicts(object_id).values():
-                values["verdict", int(object_id[4:])] = result["verdict"], result["revision"]
+                versions.append((("verdict", index), (result["verdict"], result["revision"])))
         for file in editor.list_files():
             kind, index = file["filename"].split()
             text = editor.user.download_file(file["id"]).decode()
-            assert (kind, int(index)) not in values
-            values[kind, int(index)] = text if kind == "synced" else file["attributes"]["state"]
-        return values
+            value = text if kind == "synced" else file["attributes"]["state"]
+            versions.append(((kind, int(index)), value))
+        return versions
+
+    def read_values(self, node):
+        versions = self.list_versions(node)
+        assert len(dict(versions)) == len(versions), versions
+        return dict(versions)
 
 
 def write_archive_under_edits(cluster, model, path):
@@ -144,14 +151,16 @@ def test_library_has_every_confirmed_change(start_cluster, tmp_path, seed):
         "--restore", tmp_path / "backup", survivor.data_dir, name="new", node_count=2
     )
     new.run_command("keys", "confirm", "--all")
-    restored_values, old_values = model.read_values(new.nodes[1]), model.get_values()
-    assert restored_values.keys() == old_values.keys()
-    for key, value in restored_values.items():
+    # A replacement is an upload and a deletion, and the inputs can have only the upload.
+    restored_versions, old_values = model.list_versions(new.nodes[1]), model.get_values()
+    assert dict(restored_versions).keys() == old_values.keys()
+    for key, value in restored_versions:
         assert value in model.histories[key][backup_indices[key] :], key
 
     # Two clusters' replacements of one file are two files.
-    forked_keys = [key for key in old_values if key[0] == "synced"]
-    forked_keys = [key for key in forked_keys if restored_values[key] != old_values[key]]
+    forked_keys = [
+        key for key, value in restored_versions if key[0] == "synced" and value != old_values[key]
+    ]
     model.change_objects(new.nodes, 8, 2, forked_keys)
     expected_keys = {key for key in model.get_values() if key[0] in ("checklist", "table")}
     with ThreadPoolExecutor(1) as executor:

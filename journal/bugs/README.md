@@ -2,6 +2,30 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [The audit log hid every entry of a node whose clock was reset](audit-log-hides-a-late-clock.md)
+- [A backup could have half of a matter's deletion](backup-had-half-of-a-matters-deletion.md)
+- [The citation check confirmed a loss as a profit](citation-confirmed-an-opposite-value.md)
+- [`compare` missed a value in another column, and called new values renumbered](compare-called-values-renumbered.md)
+- [Directories that link to each other were read factorially often](cross-linked-directories.md)
+- [With two of six nodes off, a reissued key could not delete, and the page could not open a conversation](header-read-needs-five-nodes.md)
+- [An interrupted `ask` left its document stored without an expiry](interrupted-ask-kept-its-document.md)
+- [The page joined a list item's paragraphs, and exports had wrong notices](list-paragraphs-were-joined.md)
+- [Moving the first machine's data directory stopped its backups](moved-directory-stopped-backups.md)
+- [A title that starts each page read as a header](page-title-taken-for-header.md)
+- [A repeated request left a second file or matter](repeated-creation-in-the-library.md)
+- [A restore signed with a replaced CA](restore-revived-a-replaced-authority.md)
+- [A resume adopted a worker's audit, and the answer ended after eight tokens](resume-adopted-an-audit.md)
+- [A table's row did not say which file it was, or that the file had gone](row-did-not-name-its-file.md)
+- [The SDK's loops omitted items, and a deleted cursor gave 400](sdk-loops-omitted-items.md)
+- [A search's excerpts shifted columns, and had wrong pages](search-excerpts-differed-from-the-files.md)
+- [A search found nothing for "Doe", and called itself complete](search-missed-names-and-marks.md)
+- [A second attachment erased a file's attributes, and took it from its batch](second-attachment-erased-attributes.md)
+- [Small matters filled the search index](small-matters-filled-the-index.md)
+- [A sync deleted files whose source still existed](sync-deleted-files-of-other-sources.md)
+- [A sync left outdated and deleted versions searchable](sync-kept-outdated-versions.md)
+- [`sync --watch` never retried a file, and uploaded a half-written one](sync-watcher-did-not-catch-up.md)
+- [Uploads to a low disk stalled other people's questions](uploads-on-a-low-disk-stalled-questions.md)
+- [A PDF's values read under the previous row's label](values-preceded-their-label.md)
 - [A paused node ran changes whose clients had gone](abandoned-change-on-a-paused-node.md)
 - [The audit log omitted reads, and named the wrong matter or no file](audit-log-misses-reads.md)
 - [The nightly backup succeeded into an unmounted directory](backup-into-an-unmounted-directory.md)

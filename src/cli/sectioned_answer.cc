@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "cli/cluster_client.h"
+#include "cli/temporary_review.h"
 
 namespace seqsplit {
 
@@ -17,6 +18,7 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
   json body = {{"question", question}};
   for (const PromptDocument& document : documents)
     body["documents"].push_back({{"name", document.name}, {"text", document.text}});
+  TemporaryReview temporary_review(endpoints, path);
   SEQSPLIT_ASSIGN_OR_RETURN(
       const json review,
       RequestJson(endpoints, {.method = "PUT", .path = path, .body = std::move(body)}));
@@ -52,11 +54,7 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
       StreamChatCompletion(failover, nlohmann::ordered_json::object(),
                            {.on_chunk = print_event,
                             .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)}));
-  // The records expire like those of any other answer, but the review would keep the text.
-  endpoints.urls.insert(endpoints.urls.begin(), node_url);
-  SEQSPLIT_RETURN_IF_ERROR(
-      RequestJson(endpoints, {.method = "DELETE", .path = path + "?keep_records=true"}));
-  return {};
+  return temporary_review.DeleteReview(node_url);
 }
 
 }  // namespace seqsplit

@@ -7,6 +7,7 @@
 #include "base/time_zone.h"
 #include "cluster/node_draw.h"
 #include "cluster/planner/cost_model.h"
+#include "library/file_label.h"
 #include "search/context_selection.h"
 #include "selection/prompt_layout.h"
 
@@ -70,9 +71,12 @@ Result<bool> ContextPrefetcher::UpdateContexts(const std::stop_token& stop_token
   std::vector<ContextCandidate> candidates;
   for (const Document& document : documents) {
     const FileInfo& file = *document.file;
-    // The prompt has the file's name.
+    // The prompt has the file's label.
+    const std::string label = GetFileLabel(file);
     const std::string version =
-        file.rename_count == 0 ? file.id : fmt::format("{}.{}", file.id, file.rename_count);
+        file.rename_count == 0 && label == file.name
+            ? file.id
+            : fmt::format("{}.{:.16}", file.id, EncodeHex(ComputeSha256(label)));
     ContextCandidate& candidate = candidates.emplace_back(ContextCandidate{
         fmt::format("{}{}/{}/{}", kStoredContextKeyPrefix, file.owner_id, version, prompt_version_),
         static_cast<int64_t>(max_bytes_per_token * static_cast<double>(file.token_count))});
@@ -171,7 +175,7 @@ Status ContextPrefetcher::PrefillDocument(const FileInfo& file, const std::strin
                                           const std::stop_token& stop_token) {
   const Tokenizer& tokenizer = dependencies_.model.tokenizer;
   SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, dependencies_.library.ReadText(file));
-  ChatMessage message{"user", FormatFilePart(file.name, text.text)};
+  ChatMessage message{"user", FormatFilePart(GetFileLabel(file), text.text)};
   message.file_ranges = {{0, message.content.size()}};
   PrefillCall call{.principal = file.owner_id,
                    .cache_scope = GetMatterScope(file.owner_id),

@@ -33,7 +33,7 @@ def test_refusal_does_not_wait_for_a_conversion(cluster):
             try:
                 for pid in path.read_text().split():
                     os.kill(int(pid), signal.SIGSTOP)
-                    return True
+                    return int(pid)
             except (FileNotFoundError, ProcessLookupError):
                 continue
         return False
@@ -43,5 +43,6 @@ def test_refusal_does_not_wait_for_a_conversion(cluster):
     body = build_chat_body([{"type": "file", "file": {"file_data": data}}], deadline_ms=3000)
     with ThreadPoolExecutor() as executor:
         reply = executor.submit(node.request_json, CHAT_PATH, body, expected_status=503)
-        wait_until(stop_converter)
+        pid = wait_until(stop_converter)
         assert "not ready in time" in reply.result()["error"]["message"]
+        os.kill(pid, signal.SIGCONT)

@@ -5,6 +5,7 @@
 #include "api/library/library_access.h"
 #include "api/library/shared_prefix.h"
 #include "api/requests/document_conversion.h"
+#include "library/file_label.h"
 
 namespace seqsplit {
 namespace {
@@ -112,7 +113,7 @@ Awaitable<ApiResult<size_t>> PrepareDocument(RequestContext& context, AttachedFi
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(file.stored, co_await FindDocument(context, file.file_id));
   AddPromptOwner(context, file.stored->owner_id);
-  if (file.name.empty()) file.name = file.stored->name;
+  if (file.name.empty() || file.name == file.stored->name) file.name = GetFileLabel(*file.stored);
   co_return file.stored->text_byte_count;
 }
 
@@ -167,7 +168,8 @@ Awaitable<ApiResult<std::vector<std::string>>> ConvertAttachedFiles(RequestConte
     for (const std::string& warning : document.warnings)
       context.AddWarning(fmt::format("{}: {}", file.path, warning));
     texts.push_back(FormatFilePart(file.name, document.text));
-    if (file.stored && file.name == file.stored->name) AddStoredPart(context, texts.back());
+    if (file.stored && file.name == GetFileLabel(*file.stored))
+      AddStoredPart(context, texts.back());
   }
   co_return texts;
 }

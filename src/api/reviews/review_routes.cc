@@ -8,6 +8,8 @@
 #include "api/reviews/internal_client.h"
 #include "api/reviews/review_request.h"
 #include "api/reviews/review_run.h"
+#include "library/file_label.h"
+#include "reviews/document_status.h"
 #include "reviews/sections.h"
 #include "selection/text_pattern.h"
 
@@ -55,7 +57,8 @@ Review ConvertDefinition(const StoredDefinition& definition) {
 Result<Review> ReadReview(const RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_RETURN(const StoredDefinition definition,
                             OpenStore(context).ReadDefinition(kReviewPurpose, context.id));
-  return ConvertDefinition(definition);
+  return AddDocumentStatus(OpenStore(context), *context.services.settings.library,
+                           ConvertDefinition(definition));
 }
 
 ApiResult<HttpResponse> BuildReviewResponse(const RequestContext& context, const Review& review) {
@@ -120,7 +123,7 @@ ApiResult<std::vector<ReviewDocument>> ListMatterDocuments(Library& library,
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter_id));
     for (const auto& [id, file] : table->files) {
       if (!IsApplicationPurpose(file->purpose))
-        documents.push_back({.name = file->name, .file_id = id});
+        documents.push_back({.name = GetFileLabel(*file), .file_id = id});
     }
   }
   std::ranges::stable_sort(documents, {}, &ReviewDocument::name);
@@ -151,7 +154,7 @@ ApiStatus ResolveDocument(RequestContext& context, Library& library, const Revie
     SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file,
                               OpenStore(context).FindDocumentFile(document.file_id));
     SEQSPLIT_ASSIGN_OR_RETURN(FileText text, ReadFileText(context, library, file));
-    document.name = file.name;
+    document.name = GetFileLabel(file);
     document.warnings = std::move(text.warnings);
   }
   return {};
@@ -225,7 +228,7 @@ ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, R
   if (stored || stored.error().code != ErrorCode::kConflict) SEQSPLIT_RETURN_IF_ERROR(resolution);
   SEQSPLIT_RETURN_IF_ERROR(stored);
   review.revision = stored->revision;
-  return BuildReviewResponse(context, review);
+  return BuildReviewResponse(context, AddDocumentStatus(OpenStore(context), library, review));
 }
 
 RouteResult WriteReview(RequestContext& context) {

@@ -2,10 +2,18 @@
 
 import { Attachments } from "./attachments.js";
 import { createButton, createElement, createNotice, getElement } from "./dom.js";
-import { listItems } from "./matter_api.js";
+import { getFilePath, listItems } from "./matter_api.js";
 import { storeChecklist, storeReview } from "./review_api.js";
 
 const cloneTemplate = (id) => getElement(id).content.firstElementChild.cloneNode(true);
+
+// An <input> drops line breaks, and a column's ID is a hash of its text. So an untouched input keeps that text.
+function setInputText(input, text) {
+  input.dataset.originalText = text;
+  input.defaultValue = text.replace(/\r\n?|\n/g, " ");
+}
+
+const getInputText = (input) => (input.value === input.defaultValue ? input.dataset.originalText : input.value.trim().toWellFormed());
 
 export class ReviewEditor {
   #checklists = [];
@@ -79,15 +87,16 @@ export class ReviewEditor {
       ...rows.map(({ id, name }) => createChoice(name, { id }, true)),
       ...files
         .filter(({ id }) => !rows.some((row) => row.file_id === id))
-        .sort((left, right) => left.filename.localeCompare(right.filename))
-        .map(({ id, filename }) => createChoice(filename, { file_id: id }, isChosen(id))),
+        .sort((left, right) => getFilePath(left).localeCompare(getFilePath(right)))
+        .map((file) => createChoice(getFilePath(file), { file_id: file.id }, isChosen(file.id))),
     ];
     this.find(".review-documents").replaceChildren(...this.#documentChoices.map(({ label }) => label));
   }
 
   #addColumn({ question = "", type = "string", rule = "" }) {
     const row = cloneTemplate("review-column-template");
-    for (const [name, value] of Object.entries({ question, type, rule })) row.elements[name].value = value;
+    row.elements.type.value = type;
+    for (const [name, text] of Object.entries({ question, rule })) setInputText(row.elements[name], text);
     row.append(createButton("Remove", () => row.remove()));
     this.find(".review-columns").append(row);
     return row;
@@ -95,9 +104,9 @@ export class ReviewEditor {
 
   #listColumns() {
     const columns = Array.from(this.find(".review-columns").children, ({ elements }) => ({
-      question: (elements.question.value.trim() || elements.rule.value.trim()).toWellFormed(),
+      question: getInputText(elements.question) || getInputText(elements.rule),
       type: elements.type.value,
-      rule: elements.rule.value.trim().toWellFormed(),
+      rule: getInputText(elements.rule),
     }));
     return columns.filter(({ question }) => question);
   }

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "library/library_reader.h"
+
+namespace seqsplit {
+
+// Returns what names `file` in a prompt and in a table: its attribute "path" if that is one line
+// and ends with its name, and otherwise the name. The page's getFilePath has the same rule.
+std::string GetFileLabel(const FileInfo& file);
+
+}  // namespace seqsplit

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "reviews/review_store.h"
+
+namespace seqsplit {
+
+// Makes each row of a table name one file, by its current label, and gives the documents whose file
+// is gone a warning. The result is for replies and runs, and is never stored. Blocks.
+Review AddDocumentStatus(const ReviewStore& store, Library& library, Review review);
+
+}  // namespace seqsplit

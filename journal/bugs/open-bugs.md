@@ -14,6 +14,7 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A disabled account in a directory outage; the audit log's gaps | By design, and without expected failures: an outage must not sign the office out, no reply waits for a read's entry, and a client without a key must not fill the log |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A scribble or a fine mosaic in a scan with an OCR layer; a number that Tesseract cannot read | Their pixels resemble bold print or handwriting, and the language may not be installed ([ocr-layer-disclosed-obscured-words.md](ocr-layer-disclosed-obscured-words.md)) |
+| A centred label in a scan without rules | Neither an order of drawing nor a rule delimits its row ([values-preceded-their-label.md](values-preceded-their-label.md)) |
 | An illegible picture after a label | A signature has the same drawing ([picture-in-a-sentence-had-no-warning.md](picture-in-a-sentence-had-no-warning.md)) |
 | Prose beside a table | A column of remarks has the same drawing, and reading by columns separated amounts from their labels ([pdf-amounts-left-their-labels.md](pdf-amounts-left-their-labels.md)) |
 | Word text under a box that LibreOffice omits or lays out differently | Only Word with the author's fonts has the author's layout ([text-under-a-box.md](text-under-a-box.md)) |

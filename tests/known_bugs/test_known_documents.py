@@ -8,6 +8,8 @@ from document_support import (
     build_paragraph,
     convert,
     draw_pdf,
+    encode_image,
+    scan_first_page,
 )
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
@@ -193,3 +195,15 @@ def test_pdf_name_with_a_drop_cap_is_joined():
 def test_covered_text_with_a_missing_font_before_empty_paragraphs_is_omitted():
     text = convert(build_rtf_with_box("Missing Font", "page", 2000, 6, False))["text"]
     check_known_issue(text.count("$4,100") < 12, text)
+
+
+@mark_known_issue("a scan without rules has no evidence of where a row starts")
+def test_value_above_its_label_in_a_scan_without_rules_follows_it():
+    def paint(canvas):
+        for top, label in [(700, "Term"), (652, "Notice"), (604, "Deposit")]:
+            canvas.drawString(72, top - 12, label)
+            canvas.drawString(250, top, f"First value of {label.lower()}")
+            canvas.drawString(250, top - 24, f"Second value of {label.lower()}")
+
+    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
+    check_known_issue(text.index("Notice") < text.index("First value of notice"), text)

@@ -9,6 +9,6 @@ Letting the later of two duplicates delete itself was rejected, because both can
 
 **Cost.** Such an upload takes two ordered catalog changes, except from `sync`, which deletes its own duplicates. The SDK no longer retries a plain upload whose write failed.
 
-**Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless.
+**Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless. The rerun with a paused node still left two files in 1 of 12 pauses. The cause was not traced; a write that fails after its manifest, and is completed later, would explain it.
 
 **Tests.** `test_overlapping_uploads_to_one_path_store_one_file` and `test_repeat_with_an_idempotency_key_returns_the_first_object`.

@@ -52,6 +52,29 @@ Result<std::vector<AuditEntry>> ReadSegment(ClusterClient& client, const std::st
   return std::unexpected(record.error());
 }
 
+// Returns the number of batches that it has moved.
+Result<size_t> PackSegment(ClusterClient& client,
+                           std::span<const RegistryEntries::value_type> batches,
+                           int64_t due_unix_ms) {
+  size_t batch_count = 0;
+  size_t byte_count = 0;
+  const auto is_full = [&] {
+    return batch_count == kSegmentBatchCount || byte_count >= kSegmentBatchBytes;
+  };
+  while (batch_count < batches.size() && !is_full())
+    byte_count += batches[batch_count++].second.size();
+  if (batches.empty() || (!is_full() && batches.front().first >= FormatBatchKeyPrefix(due_unix_ms)))
+    return 0;
+  batches = batches.first(batch_count);
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<AuditEntry> entries, DecodeBatches(batches));
+  SEQSPLIT_RETURN_IF_ERROR(
+      client.RunCall<ChangeApplied>(StoreBlobCall{BuildSegmentHeader(entries)}));
+  WriteAuditCall erasure;
+  for (const auto& [key, value] : batches) erasure.writes.push_back({key, std::nullopt});
+  SEQSPLIT_RETURN_IF_ERROR(client.RunCall<ChangeApplied>(std::move(erasure)));
+  return batch_count;
+}
+
 }  // namespace
 
 WriteRegistryCall BuildAuditBatch(std::span<const AuditEntry> entries) {
@@ -61,23 +84,11 @@ WriteRegistryCall BuildAuditBatch(std::span<const AuditEntry> entries) {
 
 Status PackAuditBatches(ClusterClient& client, std::span<const RegistryEntries::value_type> batches,
                         int64_t due_unix_ms) {
-  size_t batch_count = 0;
-  size_t byte_count = 0;
-  const auto is_full = [&] {
-    return batch_count == kSegmentBatchCount || byte_count >= kSegmentBatchBytes;
-  };
-  while (batch_count < batches.size() && !is_full())
-    byte_count += batches[batch_count++].second.size();
-  if (batches.empty() || (!is_full() && batches.front().first >= FormatBatchKeyPrefix(due_unix_ms)))
-    return {};
-  batches = batches.first(batch_count);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<AuditEntry> entries, DecodeBatches(batches));
-  SEQSPLIT_RETURN_IF_ERROR(
-      client.RunCall<ChangeApplied>(StoreBlobCall{BuildSegmentHeader(entries)}));
-  WriteAuditCall erasure;
-  for (const auto& [key, value] : batches) erasure.writes.push_back({key, std::nullopt});
-  SEQSPLIT_RETURN_IF_ERROR(client.RunCall<ChangeApplied>(std::move(erasure)));
-  return {};
+  while (true) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const size_t batch_count, PackSegment(client, batches, due_unix_ms));
+    if (batch_count == 0) return {};
+    batches = batches.subspan(batch_count);
+  }
 }
 
 Result<AuditPartList> ListAuditParts(ClusterClient& client, int64_t since_unix_ms) {

@@ -13,7 +13,7 @@ namespace seqsplit {
 WriteRegistryCall BuildAuditBatch(std::span<const AuditEntry> entries);
 
 // Moves the oldest of `batches`, which are sorted by key, into one segment if they fill it or if
-// one is from before `due_unix_ms`.
+// one is from before `due_unix_ms`. Repeats that with the others.
 Status PackAuditBatches(ClusterClient& client, std::span<const RegistryEntries::value_type> batches,
                         int64_t due_unix_ms);
 

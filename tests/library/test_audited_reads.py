@@ -87,3 +87,16 @@ def test_stream_is_logged_while_it_is_open(start_cluster):
         with ana.open_url("GET", path, **options) as replay:
             next(read_events(replay))
             assert wait_for_names(ana, "record.read") == [("Acme", None)]
+
+
+def test_refused_batch_logs_only_its_first_file_ids(ana):
+    path = f"/v1/vector_stores/{ana.create_matter()}/file_batches"
+    stored_ids = 17 * [ana.upload_file(None, b"Rent")["id"]]
+    unknown_ids = [f"file-{number:024}" for number in range(2000)]
+    ana.request_json("POST", path, {"file_ids": unknown_ids}, 404)
+    ana.request_json("POST", path, {"file_ids": stored_ids})
+    entries = list_entries(ana.node, person=ana.id, action="file.add_batch")
+    assert [entry["details"] for entry in entries] == [
+        {"file_ids": unknown_ids[:16], "file_id_count": 2000},
+        {"file_ids": stored_ids},
+    ]

@@ -108,6 +108,16 @@ void SetAuditDetails(std::span<const std::string_view> field_names, const String
   if (!details.empty()) entry.set_details_json(SerializeJson(details));
 }
 
+void ShortenFileIds(AuditEntry& entry) {
+  json details = json::parse(entry.details_json(), nullptr, /*allow_exceptions=*/false);
+  const auto ids = details.find("file_ids");
+  if (ids == details.end() || !ids->is_array() || ids->size() <= kMaxNameCount) return;
+  const size_t id_count = ids->size();
+  ids->erase(ids->begin() + kMaxNameCount, ids->end());
+  details["file_id_count"] = id_count;
+  entry.set_details_json(SerializeJson(details));
+}
+
 void SetAuditStatus(int status, AuditEntry& entry) {
   entry.set_status(status);
   // With status 499, the client has left before the handler ended.

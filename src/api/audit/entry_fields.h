@@ -24,6 +24,9 @@ void AddCreatedTarget(const std::string& reply_body, AuditEntry& entry);
 void SetAuditDetails(std::span<const std::string_view> field_names, const StringMap& query,
                      const nlohmann::json& body, AuditEntry& entry);
 
+// Replaces a long "file_ids" in the details with its first IDs and "file_id_count".
+void ShortenFileIds(AuditEntry& entry);
+
 // Also sets the outcome.
 void SetAuditStatus(int status, AuditEntry& entry);
 

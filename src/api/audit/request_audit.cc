@@ -111,6 +111,8 @@ Awaitable<void> RequestAudit::LogStart() {
     const auto set_details = [&] {
       SetAuditDetails(policy_.field_names, context_.GetRequest().query,
                       context_.ParseBody().value_or(nlohmann::json::object()), entries_.front());
+      full_details_json_ = entries_.front().details_json();
+      ShortenFileIds(entries_.front());
     };
     // A revocation does not wait for the workers, which can be busy with long prompts.
     if (context_.body.size() <= kMaxUncountedBodyBytes) {
@@ -196,6 +198,7 @@ Awaitable<ApiStatus> RequestAudit::LogChangeOutcome(const ApiResult<HttpResponse
     co_return ApiStatus();
   }
   AuditEntry& entry = entries_.front();
+  entry.set_details_json(full_details_json_);
   AddCreatedTarget(result->body, entry);
   if (!policy_.reply_field_names.empty())
     SetAuditDetails(policy_.reply_field_names, {}, nlohmann::json::parse(result->body), entry);

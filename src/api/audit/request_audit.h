@@ -38,6 +38,8 @@ class RequestAudit {
   AuditPolicy policy_;
   // Empty if the request is not logged. A change of several matters has an entry for each.
   std::vector<wire::AuditEntry> entries_;
+  // Of a change that succeeds. A refusal costs its sender nothing, so it logs only a few file IDs.
+  std::string full_details_json_;
 };
 
 // Queues the entries of the reads in `context.access`. That also happens before each byte of a

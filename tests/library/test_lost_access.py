@@ -1,4 +1,4 @@
-"""Whatever reads or writes for a person ends when they lose access, or when their client has gone."""
+"""Whatever reads or writes for a person ends when they lose access, or their client has gone."""
 
 import contextlib
 import http.client

@@ -371,7 +371,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
                            WaitForLossOfAccess(context) || RefuseAtDeadline(context));
   if (context.access) context.access->MarkAsEnded();
   ApiResult<HttpResponse> result = MakeClientLeftError();
-  if (outcome.index() == 0) result = std::get<0>(std::move(outcome));
+  if (outcome.index() == 0) result = std::move(std::get<0>(outcome));
   if (outcome.index() == 3) result = std::unexpected(std::get<3>(outcome));
   // After an interrupted stream, only the end of the connection can report the failure.
   if (outcome.index() == 2 && context.exchange.GetSentStatus() == 0)

@@ -18,3 +18,5 @@ The confirmation is the one step that a restore, a merge and a start from copies
 **Changed tests.** `test_all_directories_move_at_once_and_a_returning_original_is_set_aside` expected the worker back without a renewal, and `test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key` a program key after `--all`. Both now assert the refusal first, and then confirm.
 
 **Tests.** `test_program_key_cannot_create_another_key_of_its_person` and `tests/sign_in/test_restored_credentials.py`.
+
+**What the tester of this fix found.** The confirmation rewrote the key's slot, so a later merge ranked the old cluster's revocation below it. A restored key now keeps the version of its source's entry, and a later entry of that source empties the slot (`test_merge_after_a_confirmation_revokes_the_key`).

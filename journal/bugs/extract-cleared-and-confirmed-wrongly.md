@@ -10,3 +10,5 @@
 | A directory named `work.in.progress` had no rows | Every name with that ending counted as a progress directory | Only one with `output.sha256` does | `tests/answers/test_extraction_file_names.py` |
 
 **Cost.** A date whose year the passage states apart from it gets a warning.
+
+**What the tester of this fix found.** Three consecutive numbers across a range's dash counted as a date, dates without a day or a year were not compared, and "–5%", "minus 5%" and "-USD 500" had no sign. The same test has those cases.

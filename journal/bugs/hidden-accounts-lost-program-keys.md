@@ -14,3 +14,6 @@ A suspended key keeps its slot, with its hash in upper case. Every check of a re
 **Cost.** After the deletion of an account that had program keys, `doctor` fails until `keys revoke`.
 
 **Tests.** `test_program_key_of_a_hidden_account_is_only_suspended`, and `test_program_key_of_a_removed_member_is_revoked_for_good` for the other side.
+
+**What the tester of this fix found.** A hidden nested group of Active Directory still destroyed its members' keys. It leaves no trace, so there every removal from the groups suspends (`test_key_outlasts_a_hidden_nested_group`).
+And an admin's sign-in took the rights that the sync had kept while the admin group was unreadable. A sign-in now checks the groups too (`test_sign_in_keeps_the_rights_that_an_unreadable_admin_group_gave`).

@@ -15,3 +15,11 @@ With 16 contracts at once on two nodes of two threads, and a host load of 80, th
 **Cost.** In a burst, a request whose document would have been embedded after the first quarter of its deadline is refused. A key's `whole_document_deadline_ms` bounds the wait of all its requests, because their scope is not known before the selection.
 
 **Tests.** `tests/answers/test_preparation_deadline.py`, and `LateRequestEmbedsNothingButUsesCachedEmbeddings`, `StopRequestEndsARunningEmbedding` and `WholeDocumentRequestWaitsForNoEmbedding` of `SelectorTest`.
+
+**What the tester of this fix found.**
+
+| Failure | Fix |
+|---|---|
+| The repeat of a stored answer got 503 if its file converted slowly | Shortly before the deadline, a request with an `Idempotency-Key` looks for its record, and has no deadline if there is one |
+| The timer started in a job of the worker pool, so two comparisons delayed it | The router reads the deadline of a body of up to 128 KiB itself. A larger one still waits |
+| With `store: false`, a document that needs over 20 s of embedding was refused for ever, because the first refusal's erasure took its retries' progress | That erasure spares the embeddings that a later request has used |

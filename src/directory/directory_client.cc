@@ -132,7 +132,7 @@ void DirectoryClient::CheckGroupVisibility(GroupVisibility& visibility) {
   const auto check_groups = [&](const std::vector<std::string>& group_dns, bool& are_readable) {
     for (const std::string& group_dn : group_dns) {
       const Result<bool> is_empty = IsGroupEmpty(group_dn);
-      visibility.has_empty_group |= is_empty.value_or(false);
+      visibility.can_hide_members |= is_active_directory_ || is_empty.value_or(false);
       if (is_empty.has_value()) continue;
       are_readable = false;
       visibility.problems.insert(is_empty.error().message);

@@ -17,6 +17,7 @@ struct DirectoryAccount {
   std::string username;
   std::string display_name;
   AccountAccess access = AccountAccess::kNoGroup;
+  bool are_admin_groups_readable = true;  // Set only for a sign-in.
 
   bool MaySignIn() const { return access >= AccountAccess::kUser; }
 };
@@ -26,7 +27,9 @@ struct GroupVisibility {
   std::set<std::string> problems;  // One message for each group whose members are unreadable.
   bool are_user_groups_readable = true;
   bool are_admin_groups_readable = true;
-  bool has_empty_group = false;  // Some servers present hidden members like that.
+  // A hidden nested group of Active Directory leaves no trace, and some other servers present a
+  // group with hidden members as empty.
+  bool can_hide_members = false;
 };
 
 // Reads accounts over one connection. Calls block, and fail if the directory is unreachable or

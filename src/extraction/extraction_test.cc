@@ -169,6 +169,19 @@ TEST(FieldExtractionTest, GivesNoPageForAnotherDateOrSign) {
     for (const char* value : {"April 3, 2025", "2025-04-03", "April 4, 2025", "April 2025"})
       EXPECT_FALSE(has_page(date, value)) << date << " " << value;
   }
+  for (const auto& [stated_value, value] :
+       {std::pair("January 1, 2025 – December 31, 2027", "December 31, 2025"),
+        {"01/01/2025 - 12/31/2027", "12/31/2025"},
+        {"2025-01-01 – 2027-12-31", "2027-01-01"},
+        {"January 1, 2025 to December 31, 2027", "December 2025"},
+        {"March 4 and April 3", "March 3"},
+        {"–5%", "5%"},
+        {"minus 5%", "5%"},
+        {"-USD 500", "USD 500"},
+        {"-¥500", "¥500"},
+        {"-.5%", ".5%"}})
+    EXPECT_FALSE(has_page(stated_value, value)) << stated_value;
+  EXPECT_TRUE(has_page("January 1, 2025 – December 31, 2027", "2027-12-31"));
   EXPECT_FALSE(has_page("5%", "-5%"));
   EXPECT_FALSE(has_page("-5%", "5%"));
   EXPECT_FALSE(has_page("-$500", 500));

@@ -13,60 +13,73 @@ namespace {
 
 using Date = std::array<std::u32string, 3>;  // The year, the month and the day.
 
-// Returns the readings of each date. "3/1/2027" has two.
+// Returns the readings of each date. "3/1/2027" has two. "March 2027" and "March 1" have an empty
+// part.
 std::vector<std::set<Date>> ListDates(std::vector<TextWord> words) {
   std::erase_if(words, [](const TextWord& word) {
     return word.key == U"/" || word.key == U"day" || word.key == U"of" || word.key == U"the";
   });
+  const auto is_number = [&](size_t index) {
+    return index < words.size() && IsNumber(words[index]);
+  };
+  const auto is_year = [&](size_t index) {
+    return is_number(index) && words[index].key.size() == 4;
+  };
+  const auto is_month = [&](size_t index) {
+    return is_number(index) && words[index].key.size() <= 2;
+  };
+  const auto is_day = [&](size_t index) { return is_month(index) && !IsMonthName(words[index]); };
   std::vector<std::set<Date>> dates;
-  for (size_t index = 0; index + 3 <= words.size(); ++index) {
-    const auto parts = std::span(words).subspan(index, 3);
+  for (size_t index = 0; index < words.size(); ++index) {
     std::set<Date> readings;
-    const auto add_reading = [&](const TextWord& year, const TextWord& month, const TextWord& day) {
-      if (year.key.size() == 4 && month.key.size() <= 2 && day.key.size() <= 2 && !IsMonthName(day))
-        readings.insert({year.key, month.key, day.key});
+    const auto add_reading = [&](size_t year, size_t month, size_t day) {
+      if (is_year(year) && is_month(month) && is_day(day))
+        readings.insert({words[year].key, words[month].key, words[day].key});
     };
-    if (!std::ranges::all_of(parts, IsNumber)) continue;
-    add_reading(parts[0], parts[1], parts[2]);
-    add_reading(parts[2], parts[0], parts[1]);
-    add_reading(parts[2], parts[1], parts[0]);
+    add_reading(index + 2, index, index + 1);
+    add_reading(index + 2, index + 1, index);
+    if (is_day(index + 1)) add_reading(index, index + 1, index + 2);
+    if (!readings.empty()) {
+      index += 2;
+    } else if (IsMonthName(words[index])) {
+      const size_t day = is_day(index + 1) ? index + 1 : index - 1;
+      readings.insert({is_year(index + 1) ? words[index + 1].key : U"", words[index].key,
+                       is_day(day) && !is_year(index + 1) ? words[day].key : U""});
+    }
     if (!readings.empty()) dates.push_back(std::move(readings));
   }
   return dates;
 }
 
 bool HasDateConflict(const std::vector<TextWord>& passage, const std::vector<TextWord>& value) {
-  std::set<Date> passage_dates;
-  std::set<std::u32string> passage_months;
-  for (std::set<Date>& readings : ListDates(passage)) passage_dates.merge(readings);
-  for (const Date& date : passage_dates) passage_months.insert(date[1]);
-  for (const TextWord& word : passage) {
-    if (IsMonthName(word)) passage_months.insert(word.key);
+  std::set<Date> stated_dates;
+  for (const std::set<Date>& readings : ListDates(passage)) {
+    for (const auto& [year, month, day] : readings)
+      stated_dates.insert(
+          {{year, month, day}, {year, month, U""}, {U"", month, day}, {U"", month, U""}});
   }
-  const auto is_absent_date = [&](const std::set<Date>& readings) {
-    return std::ranges::find_first_of(readings, passage_dates) == readings.end();
-  };
-  const auto is_absent_month = [&](const TextWord& word) {
-    return IsMonthName(word) && !passage_months.contains(word.key);
-  };
-  return std::ranges::any_of(ListDates(value), is_absent_date) ||
-         std::ranges::any_of(value, is_absent_month);
+  return std::ranges::any_of(ListDates(value), [&](const std::set<Date>& readings) {
+    return std::ranges::find_first_of(readings, stated_dates) == readings.end();
+  });
 }
 
 // Returns each number with whether it is negative. One in parentheses can be either.
 std::set<std::pair<std::u32string, bool>> ListSignedNumbers(std::string_view text,
                                                             const std::vector<TextWord>& words) {
-  constexpr size_t kMaxPrefixByteCount = 12;
-  static const TextPattern kMinus(R"((?<![\w%)])(?:-|−)(?:[$]|€|£)?\z)");
+  constexpr size_t kMaxPrefixByteCount = 24;
+  static const TextPattern kMinus(
+      R"((?<![\w%)])(?:-|−|–|(?i:minus|negative) )(?:[$]|€|£|¥|₹|[A-Z]{3} ?)?\.?\z)");
   static const TextPattern kParenthesis(R"(\((?:[$]|€|£)?\z)");
   std::set<std::pair<std::u32string, bool>> numbers;
   for (const TextWord& word : words) {
-    if (!IsNumber(word)) continue;
+    if (!IsNumber(word) && word.key[0] != '.') continue;
     const size_t offset = word.source.data() - text.data();
     const std::string prefix = ReplaceInvalidUtf8(
         text.substr(0, offset).substr(offset - std::min(offset, kMaxPrefixByteCount)));
-    numbers.emplace(word.key, kMinus.OccursIn(prefix));
-    if (kParenthesis.OccursIn(prefix)) numbers.emplace(word.key, true);
+    // A leading point is a part of its word, except after a minus sign.
+    const std::u32string key = word.key.substr(word.key[0] == '.');
+    numbers.emplace(key, kMinus.OccursIn(prefix));
+    if (kParenthesis.OccursIn(prefix)) numbers.emplace(key, true);
   }
   return numbers;
 }

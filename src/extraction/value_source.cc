@@ -112,8 +112,11 @@ std::optional<ValueSource> ValueSourceFinder::FindSource(const json& value,
     passages.resize(std::min(passages.size(), kMaxPassageCount));
     for (const std::string_view passage : passages) {
       std::string_view match = scalars.empty() ? passage : "";
-      for (const std::string_view context :
-           {passage, ExtendPassage(passage, /*stops_at_sentence_end=*/false)}) {
+      const std::string_view surroundings = ExtendPassage(passage, /*stops_at_sentence_end=*/false);
+      // The passage can start after a number's sign.
+      if (value.is_string() && HasDateOrSignConflict(surroundings, value.get<std::string>()))
+        continue;
+      for (const std::string_view context : {passage, surroundings}) {
         for (auto scalar = scalars.begin(); scalar != scalars.end() && match.empty(); ++scalar)
           match = FindScalar(context, *scalar);
       }

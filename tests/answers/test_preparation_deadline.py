@@ -1,12 +1,14 @@
 """A request is refused at its deadline, whatever it waits for before it reaches the gateway."""
 
 import base64
+import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from api_support import CHAT_PATH, build_chat_body
+from api_support import CHAT_PATH, build_chat_body, build_pdf
+from document_support import encode_image, scan_first_page
 from local_cluster import wait_until
 
 from answers.test_passages import build_question, create_cluster
@@ -46,3 +48,26 @@ def test_refusal_does_not_wait_for_a_conversion(cluster):
         pid = wait_until(stop_converter)
         assert "not ready in time" in reply.result()["error"]["message"]
         os.kill(pid, signal.SIGCONT)
+
+
+def repeat_request(cluster, idempotency_key, repeat_deadline_ms):
+    """Returns the stored answer's ID, and the ID or error code of a repeat on each node."""
+    scan = scan_first_page(build_pdf(["The tenant pays the rent of 900 each month. " * 40]))
+    data = encode_image(scan, "PDF", save_all=True, append_images=[scan] * 2, resolution=200)
+    body = build_chat_body(
+        [{"type": "file", "file": {"file_data": base64.b64encode(data).decode()}}]
+    )
+    headers = {"Idempotency-Key": idempotency_key}
+    answer = cluster.nodes[0].request_json(CHAT_PATH, body, headers=headers)
+    results = []
+    for node in cluster.nodes:
+        repeat = {**body, "deadline_ms": repeat_deadline_ms}
+        with node.open_url(CHAT_PATH, repeat, headers=headers) as response:
+            reply = json.load(response)
+        results.append(reply.get("id") or reply["error"]["code"])
+    return answer["id"], results
+
+
+def test_repeat_with_a_shorter_deadline_gets_the_stored_answer(cluster):
+    response_id, results = repeat_request(cluster, "short", 1000)
+    assert set(results) == {response_id}, results

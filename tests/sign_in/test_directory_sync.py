@@ -110,6 +110,14 @@ def test_unreadable_admin_group_does_not_keep_a_removed_user(node, directory):
     assert node.request_json("/v1/me", api_key=admin_token)["admin"]
 
 
+def test_sign_in_keeps_the_rights_that_an_unreadable_admin_group_gave(node, directory):
+    admin, colleague = directory.create_account(), directory.create_account()
+    directory.modify_entry(ADMINS_DN, "add", "member", admin.dn)
+    sign_in(node, admin.username)
+    directory.start_server(f'access to dn.exact="{ADMINS_DN}" attrs=member by * none')
+    assert [sign_in(node, a.username)["admin"] for a in (admin, colleague)] == [True, False]
+
+
 def test_program_key_of_a_hidden_account_is_only_suspended(cluster, node, directory):
     account = directory.create_account()
     key = create_program_key(node, account)

@@ -77,3 +77,42 @@ def test_purge_erases_the_names_of_program_keys(cluster, directory):
     wait_until(lambda: all(map(has_name, cluster.nodes)))
     cluster.run_command("people", "purge", session["person_id"])
     wait_until(lambda: not any(map(has_name, cluster.nodes)))
+
+
+def restore_revoked_key(start_cluster, directory, tmp_path):
+    """Returns the old cluster, the restored one, and a key that was revoked after the backup."""
+    old = start_cluster(node_count=2)
+    directory.configure_cluster(old)
+    node = old.nodes[0]
+    token = sign_in(node, directory.create_account().username)["api_key"]
+    key = node.request_json("/v1/me/keys", {"name": "Leaked script"}, api_key=token)
+    old.run_command("backup", "--output", tmp_path / "archive")
+    node.request_json(f"/v1/me/keys/{key['id']}", method="DELETE", api_key=token)
+    for member in old.nodes:
+        member.stop()
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    directory.configure_cluster(new)
+    return old, new, key
+
+
+@pytest.mark.parametrize("confirms_before_merge", [True, False])
+def test_merge_after_a_confirmation_revokes_the_key(
+    start_cluster, directory, tmp_path, confirms_before_merge
+):
+    old, new, key = restore_revoked_key(start_cluster, directory, tmp_path)
+    new.run_command("keys", "confirm", "--all")
+    if confirms_before_merge:
+        new.run_command("keys", "confirm", key["id"], check=False)
+    assert "the revocations" in new.run_command("merge", old.directory).stdout
+    if not confirms_before_merge:
+        new.run_command("keys", "confirm", key["id"], check=False)
+    status = get_key_status(new.nodes[0], key["api_key"])
+    assert status == 401, status
+
+
+def test_merge_before_any_confirmation_revokes_the_key(start_cluster, directory, tmp_path):
+    old, new, key = restore_revoked_key(start_cluster, directory, tmp_path)
+    new.run_command("merge", old.directory)
+    new.run_command("keys", "confirm", "--all")
+    new.run_command("keys", "confirm", key["id"], check=False)
+    assert get_key_status(new.nodes[0], key["api_key"]) == 401

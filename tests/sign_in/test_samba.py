@@ -128,3 +128,40 @@ def test_names_groups_and_account_states_of_active_directory(
     run_samba_tool("user", "delete", "dan")
     tokens = [session["api_key"] for session in sessions]
     wait_until(lambda: [get_key_status(node, token) for token in tokens] == [200, 401, 401, 401])
+
+
+DENY_READ_TO_DOMAIN_USERS = "(D;;RPLCLORC;;;DU)"
+
+
+def hide_entry_briefly(run_tool, start_cluster, directory, name):
+    """Returns doctor's problem while `name` is hidden, once the program key works again."""
+    cluster = start_cluster(node_count=2)
+    node = cluster.nodes[0]
+    for username in ("service", "ada"):
+        run_tool("user", "add", username, PASSWORD)
+    for group, member in (("Associates", "ada"), ("Staff", "Associates")):
+        run_tool("group", "add", group)
+        run_tool("group", "addmembers", group, member)
+    configure_cluster(cluster, directory, "Staff")
+    token = sign_in(node, "ada", PASSWORD)["api_key"]
+    key = node.request_json("/v1/me/keys", {"name": "Mail"}, api_key=token)["api_key"]
+    flags = [f"--objectdn=CN={name},CN=Users,{SUFFIX}", f"--sddl={DENY_READ_TO_DOMAIN_USERS}"]
+    flags += ["-H", f"{directory}/private/sam.ldb"]
+    run_tool("dsacl", "set", *flags)
+    wait_until(lambda: get_key_status(node, key) == 401)
+    problem = node.request_json("/v1/admin/directory/status")["problem"]
+    ldif = f"dn: CN={name},CN=Users,{SUFFIX}\nchangetype: modify\nreplace: nTSecurityDescriptor\n"
+    ldif += "nTSecurityDescriptor: O:DAG:DAD:(A;;RPLCLORC;;;AU)\n"
+    script = "import sys; from samba import auth, param, samdb; lp = param.LoadParm(); "
+    script += (
+        "lp.load(sys.argv[1] + '/etc/smb.conf'); samdb.SamDB(sys.argv[1] + '/private/sam.ldb',"
+    )
+    script += " session_info=auth.system_session(), lp=lp).modify_ldif(sys.argv[2])"
+    subprocess.run(["/usr/bin/python3", "-c", script, directory, ldif], check=True)
+    sign_in(node, "ada", PASSWORD)
+    wait_until(lambda: get_key_status(node, key) == 200)
+    return problem
+
+
+def test_key_outlasts_a_hidden_nested_group(run_samba_tool, start_cluster, tmp_path):
+    assert "suspended" in hide_entry_briefly(run_samba_tool, start_cluster, tmp_path, "Associates")

@@ -66,6 +66,7 @@ std::optional<Credential> ParseCredential(const std::string& registry_key, std::
       .registry_key = registry_key};
   if (!fields.GetStatus()) return std::nullopt;
   credential.state = static_cast<CredentialState>(object.value("state", 0));
+  credential.source_version = object.value("source_version", int64_t{0});
   boost::to_lower(credential.secret_hash);
   return credential;
 }
@@ -81,6 +82,7 @@ WriteRegistryCall BuildCredentialWrite(const Credential& credential) {
                           {"created_unix_ms", credential.created_unix_ms},
                           {"expiry_unix_ms", credential.expiry_unix_ms},
                           {"account_key", credential.account_registry_key}};
+  if (credential.source_version != 0) value["source_version"] = credential.source_version;
   if (!is_active) value["state"] = std::to_underlying(credential.state);
   return {credential.registry_key, value.dump()};
 }

@@ -35,6 +35,7 @@ struct Credential {
   int64_t expiry_unix_ms = 0;  // 0 for a program key.
   std::string account_registry_key;
   std::string registry_key;
+  int64_t source_version = 0;  // Of its entry in the backup or copy that it is from, if any.
 
   std::string GetId() const;
   // Fails with kUnauthenticated, and names what enables the key.

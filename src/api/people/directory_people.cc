@@ -126,7 +126,11 @@ Result<RegistryChange> BuildSignIn(const RegistryReader& read_registry,
   } else {
     change.writes.push_back(BuildKeyWrite(*latest));
   }
-  Principal key = LinkLastKey(configuration, account, change);
+  DirectoryAccount linked_account = account;
+  if (!account.are_admin_groups_readable && latest && latest->role == Role::kAdmin &&
+      !latest->registry_key.starts_with(kRevokedKeyPrefix))
+    linked_account.access = AccountAccess::kAdmin;
+  Principal key = LinkLastKey(configuration, linked_account, change);
   // An admin who selects the server decides who has this account, so the person is notified.
   if (latest && latest->directory.fingerprint != key.directory.fingerprint) {
     key.record_handover = {.count = key.record_handover.count + 1,
@@ -175,7 +179,8 @@ AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
         !ListProgramKeys(read_registry, key, CredentialState::kSuspended).empty();
     if (state.account && !is_suspended)
       state.account->access = RetainUnreadableAccess(state.account->access, key.role, groups);
-    const bool can_be_hidden = !state.account || groups.has_empty_group || !groups.problems.empty();
+    const bool can_be_hidden =
+        !state.account || groups.can_hide_members || !groups.problems.empty();
     state.needs_suspension = state.IsAbsent() && can_be_hidden &&
                              !ListCredentials(read_registry(GetCredentialPrefix(key.id)), key,
                                               CredentialKind::kProgramKey, /*unix_ms=*/0)

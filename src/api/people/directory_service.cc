@@ -39,9 +39,13 @@ Result<std::optional<DirectoryAccount>> FindVisibleAccount(DirectoryClient& clie
                                                            const std::string& username) {
   SEQSPLIT_ASSIGN_OR_RETURN(auto account, client.FindAccountByUsername(username));
   if (!account) SEQSPLIT_RETURN_IF_ERROR(client.CheckAccountVisibility());
+  if (!account || account->access == AccountAccess::kDisabled ||
+      account->access == AccountAccess::kAdmin)
+    return account;
   GroupVisibility groups;
-  if (account && account->access == AccountAccess::kNoGroup) client.CheckGroupVisibility(groups);
-  if (groups.problems.empty()) return account;
+  client.CheckGroupVisibility(groups);
+  account->are_admin_groups_readable = groups.are_admin_groups_readable;
+  if (account->MaySignIn() || groups.problems.empty()) return account;
   return MakeError(ErrorCode::kUnavailable, "{}", *groups.problems.begin());
 }
 

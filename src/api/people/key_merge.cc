@@ -110,8 +110,19 @@ void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Ent
 void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kCredentialRegistryPrefix)) continue;
-    const std::optional<Credential> credential = ParseCredential(entry.key(), entry.value());
+    std::optional<Credential> credential = ParseCredential(entry.key(), entry.value());
+    // A confirmation rewrites the slot, which must not outrank the source's later revocation.
+    const wire::CatalogEntry* slot = catalog.Find(kRegistry, entry.key());
+    const auto restored =
+        slot != nullptr ? ParseCredential(slot->key(), slot->value()) : std::nullopt;
+    if (restored && restored->source_version != 0 && entry.version() > restored->source_version &&
+        (!credential || credential->secret_hash != restored->secret_hash)) {
+      entry = catalog.BuildEntry(kRegistry, slot->key(), "");
+      continue;
+    }
     if (!credential) continue;
+    if (credential->source_version == 0) credential->source_version = entry.version();
+    entry.set_value(BuildCredentialWrite(*credential).value.value());
     const wire::CatalogEntry* held = catalog.Find(kRegistry, credential->account_registry_key);
     const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
     if (credential->kind == CredentialKind::kSession ||

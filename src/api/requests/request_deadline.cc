@@ -8,8 +8,7 @@ void RequestDeadline::StartTimer(Clock::time_point last_byte_time,
                                  std::chrono::milliseconds deadline) {
   // A client sends a deadline that no prompt can meet to learn the predicted time.
   if (deadline < 500ms) deadline = 2s;
-  deadline_ = deadline;
-  refusal_time_ = last_byte_time + deadline;
+  if (deadline_.exchange(deadline) == 0ms) refusal_time_ = last_byte_time + deadline;
 }
 
 bool RequestDeadline::StopTimer() {

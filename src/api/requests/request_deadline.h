@@ -15,7 +15,9 @@ class RequestDeadline {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // Only the first call counts.
   void StartTimer(Clock::time_point last_byte_time, std::chrono::milliseconds deadline);
+  void CancelTimer() { refusal_time_ = Clock::time_point::max(); }
   // Returns false if the deadline has passed.
   bool StopTimer();
   Clock::time_point GetRefusalTime() const { return refusal_time_; }

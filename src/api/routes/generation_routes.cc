@@ -12,6 +12,7 @@
 #include "api/requests/file_parts.h"
 #include "api/requests/message_parser.h"
 #include "api/requests/prompt_time.h"
+#include "api/requests/record_key.h"
 #include "api/requests/tool_prefix.h"
 #include "api/search/file_search_tool.h"
 #include "plan/weight_agreement.h"
@@ -73,21 +74,6 @@ bool IsValidIdempotencyKey(const std::string& key) {
 std::string GetChoiceKey(const std::string& idempotency_key, size_t choice_index) {
   if (idempotency_key.empty() || choice_index == 0) return idempotency_key;
   return fmt::format("{}\n{}", idempotency_key, choice_index);
-}
-
-// Returns the idempotency key of the request's record. A matter's records have one owner, so their
-// keys also name the author. Only the steps of a review are shared among the members.
-Awaitable<ApiResult<std::string>> SelectRecordKey(const RequestContext& context) {
-  const Principal& author = context.principal;
-  const std::string key = context.GetRequest().GetHeader("idempotency-key");
-  if (key.empty() || author.matter_id.empty() || context.review_step) co_return key;
-  // Release 0.3.0 stored the client's key as it is.
-  const ApiResult<RecordRead> record =
-      co_await context.ReadRecord("", key, /*is_header_only=*/true);
-  if (!record && record.error().status != 404) co_return std::unexpected(record.error());
-  if (record && DecodeRecordMetadata(record->header->api_metadata()).author_id == author.id)
-    co_return key;
-  co_return fmt::format("\n{}\n{}", author.id, key);
 }
 
 // A log probability stays in memory until the reply has been sent. Most answers end long

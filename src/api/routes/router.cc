@@ -12,6 +12,7 @@
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
+#include "api/requests/record_key.h"
 #include "api/reviews/internal_client.h"
 #include "api/reviews/review_routes.h"
 #include "api/search/search_routes.h"
@@ -225,9 +226,15 @@ Awaitable<ApiError> RefuseAtDeadline(const RequestContext& context) {
   RequestDeadline& deadline = *context.deadline;
   const std::shared_ptr<void> guard(nullptr, [&](void*) { deadline.StopEmbeddings(); });
   if (!context.accepts_flex) co_await WaitForDelay(Clock::duration::max());
-  while (Clock::now() < deadline.GetRefusalTime()) {
-    co_await WaitForDelay(
-        std::min<Clock::duration>(kPollInterval, deadline.GetRefusalTime() - Clock::now()));
+  for (bool has_looked_up_key = false; Clock::now() < deadline.GetRefusalTime();) {
+    const Clock::duration remaining_time = deadline.GetRefusalTime() - Clock::now();
+    if (remaining_time < 2 * kPollInterval && !std::exchange(has_looked_up_key, true)) {
+      // The repeat of a stored response gets it, whatever its deadline is.
+      const bool is_repeat = co_await IsRepeatOfRecord(context);
+      if (is_repeat) deadline.CancelTimer();
+      continue;
+    }
+    co_await WaitForDelay(std::min<Clock::duration>(kPollInterval, remaining_time));
   }
   const ApiError error = MakePreparationRefusal().error();
   HttpResponse response = BuildErrorResponse(error);
@@ -364,6 +371,11 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   // A node that was paused finds requests that their clients have long repeated or reverted.
   if (route.method != "GET" && context.exchange.CreateDisconnectProbe()())
     co_return MakeClientLeftError();
+
+  // The handler's own parse can wait for a worker thread.
+  if (route.accepts_flex && context.body.size() <= kMaxSmallBodyBytes) {
+    if (const auto body = context.ParseBody()) context.ReadServiceTier(*body);
+  }
 
   RequestAudit audit(route, context);
   co_await audit.LogStart();

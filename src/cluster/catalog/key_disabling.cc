@@ -21,6 +21,13 @@ void DisableApiKeys(Catalog& catalog) {
     fields["is_disabled"] = true;
     replace_value(key, fields.dump());
   }
+  // See Credential::source_version.
+  for (const auto& [key, value] : catalog.ListRegistry("credential/")) {
+    auto fields = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+    if (!fields.is_object() || fields.contains("source_version")) continue;
+    fields["source_version"] = catalog.Find(wire::CatalogEntry::REGISTRY, key)->version();
+    replace_value(key, fields.dump());
+  }
   const std::string enrolment_prefix(kEnrolmentKeyPrefix);
   for (auto& [id, enrolment] : ParseEnrolments(catalog.ListRegistry(enrolment_prefix))) {
     if (enrolment.expiry_unix_ms() == 0) continue;

@@ -2,6 +2,12 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [Text in a font with blank glyphs was read](blank-glyphs-were-read.md)
+- [A merge erased the temporary directory of one that was just starting](merges-erased-each-others-directory.md)
+- [An OCR layer disclosed patterned, half-blurred and retyped words](ocr-layer-disclosed-obscured-words.md)
+- [A handwritten value in a small picture had no warning](picture-in-a-sentence-had-no-warning.md)
+- [A reader who sent `Seqsplit-Matter` could not search or compare](reader-with-the-matter-header.md)
+- [Refused batches grew the audit log in every node's memory](refused-batches-grow-the-audit-log.md)
 - [The audit log hid every entry of a node whose clock was reset](audit-log-hides-a-late-clock.md)
 - [A backup could have half of a matter's deletion](backup-had-half-of-a-matters-deletion.md)
 - [The citation check confirmed a loss as a profit](citation-confirmed-an-opposite-value.md)

@@ -15,7 +15,7 @@ The confirmation is the one step that a restore, a merge and a start from copies
 
 **Cost.** One command for each program key and enrolment after a restore or a move of most directories. The slots of people whom 0.3.0 purged are not emptied.
 
-**Changed tests.** `test_all_directories_move_at_once_and_a_returning_original_is_set_aside` expected the worker back without a renewal, and `test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key` a program key after `--all`. Both now assert the refusal first, and then confirm.
+**Changed tests.** `test_all_directories_move_at_once_and_a_returning_original_is_set_aside` expected the worker back without a renewal, and `test_restore_and_merge_keep_people_but_enable_no_unconfirmed_key` a program key after `--all`. They now assert the expiry and the refusal first, and then confirm.
 
 **Tests.** `test_program_key_cannot_create_another_key_of_its_person` and `tests/sign_in/test_restored_credentials.py`.
 

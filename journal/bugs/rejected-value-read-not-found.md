@@ -9,4 +9,4 @@ With the 2B model, that confirmed all 10 right cells of six one-line clauses and
 
 **Cost.** For an absent clause, a cell more often shows a marked value from a similar clause instead of "Not found". `extract` reads the files of an unfinished run again.
 
-**Changed test.** `ValueFromAClauseAboutAnotherMatterIsNotFound` asserted the dropping. `RejectedValueIsMarkedAndNeverNotFound` asserts that each of its cases is marked and has no page.
+**Changed test.** `ValueFromAClauseAboutAnotherMatterIsNotFound` asserted the dropping. `RejectedValueIsMarkedAndNeverNotFound` asserts that each of its cases is marked.

@@ -6,6 +6,6 @@
 
 **Rejected.** A wait in each node. One attempt of each of six nodes already exceeds the usual limit of five.
 
-**Cost.** After a rejection that ends by itself, sign-in and the sync resume 8 minutes later by default, unless an admin repeats `directory set`. Nodes that bind at the same moment each count once.
+**Cost.** After a rejection that ends by itself, sign-in and the sync resume 8 minutes later by default, unless an admin repeats `directory set`. Nodes that bind at the same moment each count once. During an upgrade, `directory set` through a node of 0.3.0 does not end the wait.
 
 **Test.** `test_rejected_service_password_is_not_repeated`.

@@ -77,6 +77,15 @@ int QuestionScorer::GetMeanPromptTokenCount() const {
   return static_cast<int>(token_count / std::max<int64_t>(prompt_count, 1));
 }
 
+int QuestionScorer::GetMaxPromptTokenCount() const {
+  size_t token_count = 0;
+  for (const DocumentPrompts& prompts : documents_) {
+    for (const QuestionPrompt& prompt : prompts)
+      token_count = std::max(token_count, prompt.tokens.size());
+  }
+  return static_cast<int>(token_count);
+}
+
 Result<std::optional<std::vector<DocumentScores>>> QuestionScorer::ScoreAnswers(
     const ReadingMethod& method) {
   const ReadingMethod exact_method;

@@ -34,6 +34,7 @@ class QuestionScorer {
 
   int GetDocumentCount() const { return static_cast<int>(documents_.size()); }
   int GetMeanPromptTokenCount() const;
+  int GetMaxPromptTokenCount() const;
 
   // Returns nothing while results of other shards are missing.
   Result<std::optional<std::vector<DocumentScores>>> ScoreAnswers(const ReadingMethod& method);

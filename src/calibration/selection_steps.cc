@@ -137,6 +137,8 @@ Result<std::optional<CalibrationTable>> AddAnswerScores(const Model& model, Ques
     SEQSPLIT_ASSIGN_OR_RETURN(const auto selector, load_selector());
     SelectionStep step =
         BuildSelectionStep(model.config.shape, table, share, scorer.GetMeanPromptTokenCount());
+    step.max_prompt_token_count = scorer.GetMaxPromptTokenCount();
+    step.ranking = selector->GetRankingIdentity();
     SEQSPLIT_ASSIGN_OR_RETURN(const auto settings,
                               FindCompressionStep(table, step.compression_name));
     const auto score_answers = [&](const CompressionSettings& compression) {

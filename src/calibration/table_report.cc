@@ -25,7 +25,7 @@ Json DescribeSliceBytes(const ModelShape& shape, const CompressionSettings& comp
   const ChunkSize later = compute_size(ContextKind::kSummary, length, length);
   const ChunkSize halo = compute_size(ContextKind::kHalo, length, compression.halo_token_count);
   // In a third of the pairs the sender is the first slice, and in a third it sends its halo.
-  const auto average = [&](int64_t ChunkSize::* kind) {
+  const auto average = [&](int64_t ChunkSize::*kind) {
     return later.*kind * kSliceTokenCount / length + (first.*kind - later.*kind + halo.*kind) / 3;
   };
   return {{"retrieval", average(&ChunkSize::retrieval_bytes)},
@@ -95,6 +95,13 @@ std::string FormatAnswerScores(const CalibrationTable& table) {
       text += fmt::format("{:<16} {:>9} {:>14.1f}% {:>8.1f}% {:>6.1f}%\n", task.task,
                           task.question_count, 100 * task.whole_document_score, 100 * task.score,
                           100 * ComputeKeptScore(task));
+    }
+    if (step.ranking && step.ranking->version != kRankingVersion) {
+      text += "It is not used, because it was scored with the ranking of another release.\n";
+    } else if (step.ranking) {
+      text += fmt::format("It applies to at most {} tokens of documents, {} a draft model.\n",
+                          GetDocumentTokenLimit(step),
+                          step.ranking->uses_draft_model ? "with" : "without");
     }
     if (step.seven_bit_score)
       text += fmt::format("With 7-bit passages it keeps {:.1f}%.\n", 100 * *step.seven_bit_score);

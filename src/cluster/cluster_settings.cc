@@ -189,6 +189,11 @@ void ApplyMeasuredTable(const std::string& value, const ModelShape& model,
                                     settings.calibration.compression_steps.empty();
   if (settings.calibration_source != kMeasuredCalibration && !lacks_built_in_table) return;
   if (auto table = ParseCalibrationTable(value); table && IsTableForModel(*table, model)) {
+    // A cluster scores its steps on the sample contracts, and release 0.3.0 stored only their mean.
+    constexpr int kLongestSampleTokenCount = 12'000;
+    for (SelectionStep& step : table->selection_steps) {
+      if (step.max_prompt_token_count == 0) step.max_prompt_token_count = kLongestSampleTokenCount;
+    }
     AdoptTable(*std::move(table), settings);
   }
 }

@@ -31,7 +31,8 @@ struct PlannerSettings {
 inline constexpr double kMeasuredOperationsPerTransferredByte = 10000;
 
 inline bool IsStepPermitted(const SelectionStep& step, std::optional<double> selection_floor) {
-  return selection_floor && step.score >= *selection_floor;
+  return selection_floor && step.score >= *selection_floor &&
+         (!step.ranking || step.ranking->version == kRankingVersion);
 }
 
 // Cached context whose tokens equal the start of a new request's.

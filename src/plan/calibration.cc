@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "plan/sequence_layout.h"
@@ -60,6 +61,14 @@ CalibrationTable BorrowCalibrationTable(CalibrationTable source, const ModelShap
   source.model_hash = shape.model_hash;
   source.numerics_version = kNumericsVersion;
   source.routing_probe = std::make_shared<const RoutingProbe>(BuildTimingRoutingProbe(shape));
+  // A step for nodes without the draft model would compete with the others once it has no ranking.
+  std::erase_if(source.selection_steps, [ranking = GetDefaultRanking(source)](const auto& step) {
+    return !IsScoredWithRanking(step, ranking);
+  });
+  for (SelectionStep& step : source.selection_steps) {
+    step.ranking.reset();
+    step.max_prompt_token_count = std::numeric_limits<int>::max();
+  }
   resample(source.head_scores);
   for (CalibratedSettings& step : source.compression_steps) {
     resample(step.compression.heads);
@@ -115,6 +124,26 @@ int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int docum
       std::max({step.share * step.prompt_token_count, step.share * full_share_token_count,
                 std::min(kLongDocumentShareFactor * step.share * prompt_token_count,
                          document_count * kMaxKeptTokenCount)}));
+}
+
+int GetDocumentTokenLimit(const SelectionStep& step) {
+  return static_cast<int>(std::clamp<int64_t>(int64_t{4} * step.prompt_token_count / 3,
+                                              step.max_prompt_token_count,
+                                              std::numeric_limits<int>::max()));
+}
+
+bool IsScoredWithRanking(const SelectionStep& step, const RankingIdentity& ranking) {
+  const auto is_match = [](const std::string& left_hash, const std::string& right_hash) {
+    return left_hash.empty() || right_hash.empty() || left_hash == right_hash;
+  };
+  return !step.ranking || (step.ranking->version == ranking.version &&
+                           step.ranking->uses_draft_model == ranking.uses_draft_model &&
+                           is_match(step.ranking->encoder_hash, ranking.encoder_hash) &&
+                           is_match(step.ranking->draft_model_hash, ranking.draft_model_hash));
+}
+
+RankingIdentity GetDefaultRanking(const CalibrationTable& table) {
+  return {.uses_draft_model = !table.draft_model_name.empty()};
 }
 
 double ComputeKeptScore(const TaskScore& task) {

@@ -60,6 +60,17 @@ struct TaskScore {
   double score = 0;
 };
 
+// Raise it with any change to the passages that a request gets, and score the shipped steps again.
+inline constexpr int kRankingVersion = 1;
+
+// What ranks a document's sentences. An empty hash is unknown.
+struct RankingIdentity {
+  int version = kRankingVersion;
+  std::string encoder_hash;
+  bool uses_draft_model = false;
+  std::string draft_model_hash;
+};
+
 // Answering from selected passages of a document.
 struct SelectionStep {
   std::string name;
@@ -73,6 +84,9 @@ struct SelectionStep {
   // The same measure with BuildSevenBitStep of that compression step. Without it, the passages
   // keep 8 bits.
   std::optional<double> seven_bit_score;
+  int max_prompt_token_count = 0;  // Of the longest prompt that was scored. 0 if unknown.
+  // The ranking that was scored. Only a borrowed step, whose score is no measurement, has none.
+  std::optional<RankingIdentity> ranking;
 };
 
 struct CalibrationTable {
@@ -128,6 +142,16 @@ std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int sli
 // falls by up to a quarter, and the count stops growing at 2,400 a document. See
 // journal/passages-of-long-documents.md.
 int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int document_count = 1);
+
+// Returns the most tokens of documents, all together, that the step's score applies to: those of
+// the longest scored prompt, or a third more than the mean if that is more.
+int GetDocumentTokenLimit(const SelectionStep& step);
+
+// Returns true if the step's score applies to passages from `ranking`. An unknown hash matches any.
+bool IsScoredWithRanking(const SelectionStep& step, const RankingIdentity& ranking);
+
+// Returns the ranking of a node that has the models which `table` was scored with.
+RankingIdentity GetDefaultRanking(const CalibrationTable& table);
 
 // Returns task.score / task.whole_document_score, capped at 1 so that a gain hides no loss.
 double ComputeKeptScore(const TaskScore& task);

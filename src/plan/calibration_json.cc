@@ -59,6 +59,14 @@ SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTab
                      .score = GetShare(fields, "score")};
   if (fields.Contains("seven_bit_score"))
     step.seven_bit_score = GetShare(fields, "seven_bit_score");
+  step.max_prompt_token_count = fields.Get("max_prompt_token_count", 0);
+  if (fields.Contains("ranking")) {
+    const JsonFields ranking = fields.GetObject("ranking");
+    step.ranking = {.version = ranking.Get<int>("version"),
+                    .encoder_hash = ranking.Get<std::string>("encoder_hash", ""),
+                    .uses_draft_model = ranking.Get<bool>("uses_draft_model"),
+                    .draft_model_hash = ranking.Get<std::string>("draft_model_hash", "")};
+  }
   if (step.prompt_token_count <= 0) fields.Reject("prompt_token_count", "must be positive");
   if (step.share <= (table.selection_steps.empty() ? 0 : table.selection_steps.back().share)) {
     fields.Reject("share", "must be positive and exceed the previous step's");
@@ -73,6 +81,24 @@ SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTab
                           GetShare(task, "whole_document_score"), GetShare(task, "score")});
   }
   return step;
+}
+
+// Gives a ranking to each step that has no "ranking" field. Ranking version 1 came with format 4
+// and the drafting task, but such a table can keep a step of the table that it was extended from. A
+// table without a question_count was not scored by `calibrate`, so its format does not date its
+// steps.
+void InferRankings(int format_version, CalibrationTable& table) {
+  const auto has_drafting_task = [](const SelectionStep& step) {
+    return std::ranges::count(step.tasks, "drafting", &TaskScore::task) > 0;
+  };
+  const bool has_drafting_step = std::ranges::any_of(table.selection_steps, has_drafting_task);
+  for (SelectionStep& step : table.selection_steps) {
+    if (step.ranking) continue;
+    const bool is_outdated = (format_version < 4 && table.question_count > 0) ||
+                             (has_drafting_step && !has_drafting_task(step));
+    step.ranking = GetDefaultRanking(table);
+    step.ranking->version = is_outdated ? 0 : 1;
+  }
 }
 
 CalibratedSettings DecodeStep(const JsonFields& fields, size_t head_count) {
@@ -92,8 +118,8 @@ CalibratedSettings DecodeStep(const JsonFields& fields, size_t head_count) {
 
 Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   const JsonFields fields(json, "calibration table");
-  if (const int version = fields.Get<int>("format_version");
-      version < 1 || version > kFormatVersion) {
+  const int version = fields.Get<int>("format_version");
+  if (version < 1 || version > kFormatVersion) {
     fields.Reject(
         "format_version",
         fmt::format("is {}; this program reads versions 1 to {}", version, kFormatVersion),
@@ -117,6 +143,7 @@ Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   table.question_count = fields.Get("question_count", 0);
   if (table.question_count > 0)
     table.whole_document_score = GetShare(fields, "whole_document_score");
+  InferRankings(version, table);
   if (fields.Contains("routing_probe"))
     table.routing_probe = DecodeRoutingProbe(fields.GetObject("routing_probe"));
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());
@@ -168,6 +195,13 @@ Json EncodeSelectionStep(const SelectionStep& step) {
                {"score", step.score},
                {"tasks", tasks}};
   if (step.seven_bit_score) json["seven_bit_score"] = *step.seven_bit_score;
+  if (step.max_prompt_token_count > 0) json["max_prompt_token_count"] = step.max_prompt_token_count;
+  if (step.ranking) {
+    json["ranking"] = {{"version", step.ranking->version},
+                       {"encoder_hash", step.ranking->encoder_hash},
+                       {"uses_draft_model", step.ranking->uses_draft_model},
+                       {"draft_model_hash", step.ranking->draft_model_hash}};
+  }
   return json;
 }
 

@@ -34,6 +34,8 @@ CalibrationTable MakeTable() {
                         MakeMeasurement(4, 12000, 0.965), MakeMeasurement(8, 12000, 0.96),
                         MakeMeasurement(16, 12000, 0.93)}});
   table.selection_steps = {{"passages-12", 0.12, 12000, "half", 0.9, {{"lookup", 80, 0.5, 0.45}}}};
+  table.selection_steps[0].max_prompt_token_count = 17000;
+  table.selection_steps[0].ranking = {kRankingVersion, "e5", true, "d1"};
   table.question_count = 80;
   table.whole_document_score = 0.5;
   return table;
@@ -125,6 +127,39 @@ TEST(CalibrationTest, JsonRoundTripPreservesTheTable) {
   EXPECT_EQ(parsed->selection_steps.at(0).tasks.at(0).score, 0.45);
   EXPECT_EQ(LookUpAccuracy(parsed->compression_steps[0], 4, 4000), 0.97);
   EXPECT_EQ(FormatCalibrationTable(*parsed), text);
+}
+
+TEST(CalibrationTest, StepWithoutARankingFieldGetsThatOfItsRelease) {
+  CalibrationTable table = MakeTable();
+  table.draft_model_name = "example/draft";
+  table.selection_steps[0].ranking.reset();
+  const auto is_last_step_current = [&](int format_version) {
+    auto json = nlohmann::json::parse(FormatCalibrationTable(table));
+    json["format_version"] = format_version;
+    // `calibrate --steps-from` writes the table again, in the latest format.
+    const std::string text = FormatCalibrationTable(ParseCalibrationTable(json.dump()).value());
+    return IsScoredWithRanking(ParseCalibrationTable(text)->selection_steps.back(),
+                               {.uses_draft_model = true});
+  };
+  EXPECT_FALSE(is_last_step_current(2));
+  EXPECT_FALSE(is_last_step_current(3));
+  EXPECT_TRUE(is_last_step_current(4));
+  table.selection_steps.push_back(table.selection_steps[0]);
+  table.selection_steps[0].tasks.push_back({"drafting", 12, 0.7, 0.7});
+  table.selection_steps[1].share = 0.25;
+  EXPECT_FALSE(is_last_step_current(4));
+}
+
+TEST(CalibrationTest, BuiltInStepsNameTheCurrentRankingAndItsModels) {
+  for (const CalibrationTable& table : ListBuiltInCalibrationTables()) {
+    for (const SelectionStep& step : table.selection_steps) {
+      SCOPED_TRACE(table.model_name + " " + step.name);
+      const RankingIdentity ranking = step.ranking.value_or(RankingIdentity());
+      EXPECT_EQ(ranking.version, kRankingVersion);
+      EXPECT_NE(ranking.encoder_hash, "");
+      EXPECT_EQ(ranking.uses_draft_model, !ranking.draft_model_hash.empty());
+    }
+  }
 }
 
 TEST(CalibrationTest, ParserNamesTheInvalidField) {

@@ -27,6 +27,7 @@ struct TurnSearch {
   int passage_position = 0;  // See UserTurn.
   int end_position = 0;
   RequestKind kind = RequestKind::kQuestion;
+  RankingIdentity ranking_identity;
 
   size_t GetSentenceCount() const { return ranking.relevances.size(); }
 };

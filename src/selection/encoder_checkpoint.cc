@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <cstring>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/json_fields.h"
@@ -125,6 +126,14 @@ Result<EncoderCheckpoint> OpenEncoderCheckpoint(const std::string& name_or_path,
           .files;
   SEQSPLIT_RETURN_IF_ERROR(CheckDownloadedFiles(checkpoint.files));
   return checkpoint;
+}
+
+std::string ComputeEncoderHash(std::span<const ModelFile> files) {
+  std::set<std::string> hashes;
+  for (const ModelFile& file : files) hashes.insert(file.sha256);
+  Sha256 digest;
+  for (const std::string& hash : hashes) digest.Update(hash);
+  return digest.Finish();
 }
 
 Status DownloadDefaultEncoder(const LoadOptions& options, const std::stop_token& stop) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -41,6 +42,9 @@ struct EncoderCheckpoint {
 // is downloaded unless it is in the cache. Checks the files' hashes, and fails, as LoadModel does.
 Result<EncoderCheckpoint> OpenEncoderCheckpoint(const std::string& name_or_path,
                                                 const LoadOptions& options);
+
+// Returns a SHA-256 digest of EncoderCheckpoint::files, in any order.
+std::string ComputeEncoderHash(std::span<const ModelFile> files);
 
 // Downloads kDefaultEncoderName into the cache of `options`, unless it is there.
 Status DownloadDefaultEncoder(const LoadOptions& options, const std::stop_token& stop);

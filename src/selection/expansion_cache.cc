@@ -6,14 +6,15 @@
 
 namespace seqsplit {
 
-ClauseHeadings ExpansionCache::GetHeadings(const std::string& scope, std::string_view request,
-                                           const std::function<ClauseHeadings()>& expand_request) {
+std::optional<ClauseHeadings> ExpansionCache::GetHeadings(
+    const std::string& scope, std::string_view request,
+    const std::function<std::optional<ClauseHeadings>()>& expand_request) {
   constexpr size_t kMaxEntryCount = 4096;
   const std::pair key(scope, ComputeSha256(request));
   std::unique_lock lock(mutex_);
   if (const auto found = entries_.find(key); found != entries_.end()) {
     found->second.last_use_time = Clock::now();
-    const std::shared_future<ClauseHeadings> headings = found->second.headings;
+    const auto headings = found->second.headings;
     lock.unlock();
     return headings.get();
   }
@@ -22,11 +23,15 @@ ClauseHeadings ExpansionCache::GetHeadings(const std::string& scope, std::string
     entries_.erase(std::ranges::min_element(
         entries_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
   }
-  std::promise<ClauseHeadings> promise;
+  std::promise<std::optional<ClauseHeadings>> promise;
   entries_[key] = {Clock::now(), promise.get_future()};
   lock.unlock();
-  ClauseHeadings headings = expand_request();
+  std::optional<ClauseHeadings> headings = expand_request();
   promise.set_value(headings);
+  if (!headings) {
+    lock.lock();
+    entries_.erase(key);
+  }
   return headings;
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,10 +19,11 @@ class ExpansionCache {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Calls `expand_request` unless the headings are cached or being computed. If it is empty, a
-  // request that is not cached has no headings.
-  ClauseHeadings GetHeadings(const std::string& scope, std::string_view request,
-                             const std::function<ClauseHeadings()>& expand_request);
+  // Calls `expand_request` unless the headings are cached or being computed. Returns nothing if
+  // that function is empty or returns nothing, and does not cache this.
+  std::optional<ClauseHeadings> GetHeadings(
+      const std::string& scope, std::string_view request,
+      const std::function<std::optional<ClauseHeadings>()>& expand_request);
 
   // These also erase the entries that running calls are computing.
   void EraseScope(const std::string& scope);
@@ -30,7 +32,7 @@ class ExpansionCache {
  private:
   struct Entry {
     Clock::time_point last_use_time;
-    std::shared_future<ClauseHeadings> headings;
+    std::shared_future<std::optional<ClauseHeadings>> headings;
   };
 
   std::mutex mutex_;

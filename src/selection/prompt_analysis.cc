@@ -90,11 +90,31 @@ TokenInsertion PromptAnalysis::GetExcerptNote() const {
                                          : TokenInsertion();
 }
 
-bool PromptAnalysis::IsKindAboveFloor(const SelectionStep& step, double selection_floor) const {
-  if (prompt_->searches.empty()) return true;
-  const auto task = std::ranges::find(step.tasks, GetScoredTaskName(prompt_->searches.back().kind),
-                                      &TaskScore::task);
-  return task == step.tasks.end() || ComputeKeptScore(*task) >= selection_floor;
+Status PromptAnalysis::CheckStepScore(const SelectionStep& step, double selection_floor) const {
+  constexpr ErrorCode kCode = ErrorCode::kUnsupported;
+  if (GetSelectability() != Selectability::kSelectable)
+    return MakeError(kCode, "{}", DescribeSelectability(GetSelectability()));
+  int document_token_count = 0;
+  for (const PromptSentence& sentence : prompt_->sentences)
+    document_token_count += sentence.passage.range.GetLength();
+  if (document_token_count > GetDocumentTokenLimit(step)) {
+    return MakeError(kCode, "the documents have {} tokens, and the score of {} covers at most {}",
+                     document_token_count, step.name, GetDocumentTokenLimit(step));
+  }
+  const TurnSearch& search = prompt_->searches.back();
+  if (!IsScoredWithRanking(step, search.ranking_identity)) {
+    return MakeError(kCode,
+                     "{} was not scored with this node's sentence encoder and {} draft model",
+                     step.name, search.ranking_identity.uses_draft_model ? "its" : "no");
+  }
+  if (search.kind == RequestKind::kQuestion) return {};
+  const std::string_view task_name = GetScoredTaskName(search.kind);
+  const auto task = std::ranges::find(step.tasks, task_name, &TaskScore::task);
+  if (task == step.tasks.end() || ComputeKeptScore(*task) < selection_floor) {
+    return MakeError(kCode, "{} has no {} score that reaches the selection floor", step.name,
+                     task_name);
+  }
+  return {};
 }
 
 int PromptAnalysis::ComputeTokenBudget(const SelectionStep& step) const {

@@ -55,8 +55,10 @@ class PromptAnalysis {
   // Returns the text that tells the model that it reads excerpts, for a result of SelectRanges.
   TokenInsertion GetExcerptNote() const;
 
-  // Returns false if `step` has a score for the last request's kind, and that is below the floor.
-  bool IsKindAboveFloor(const SelectionStep& step, double selection_floor) const;
+  // Succeeds if the score of `step` was measured under this prompt's conditions: with the ranking
+  // of its last request, on documents of its length, and on that request's kind, whose own score
+  // must reach `selection_floor`. Otherwise the message is a clause, as from DescribeSelectability.
+  Status CheckStepScore(const SelectionStep& step, double selection_floor) const;
 
   // Returns the `token_budget` of SelectRanges under `step`. Follow-ups do not change it.
   int ComputeTokenBudget(const SelectionStep& step) const;

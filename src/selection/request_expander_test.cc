@@ -35,21 +35,28 @@ TEST(RequestExpanderTest, RejectsAModelWhoseContextIsTooShort) {
   EXPECT_FALSE(RequestExpander::Load("random:tiny,positions=256", {}));
 }
 
+TEST(ExpansionCacheTest, RepeatsAFailedExpansion) {
+  ExpansionCache cache;
+  EXPECT_FALSE(cache.GetHeadings("ann", "fee?", [] { return std::nullopt; }));
+  EXPECT_EQ(cache.GetHeadings("ann", "fee?", [] { return ClauseHeadings{"Fees"}; }),
+            ClauseHeadings{"Fees"});
+}
+
 TEST(ExpansionCacheTest, KeepsHeadingsForOneScopeUntilTheyAreErased) {
   ExpansionCache cache;
   for (const char* scope : {"ann", "bob"}) {
-    EXPECT_THAT(cache.GetHeadings(scope, "fee?", {}), IsEmpty());
+    EXPECT_THAT(cache.GetHeadings(scope, "fee?", {}), testing::Eq(std::nullopt));
     cache.GetHeadings(scope, "fee?", [&] { return ClauseHeadings{scope}; });
   }
   cache.GetHeadings("ann", "term?", [&] {
     cache.EraseScope("ann");
     return ClauseHeadings{"term"};
   });
-  EXPECT_THAT(cache.GetHeadings("ann", "fee?", {}), IsEmpty());
-  EXPECT_THAT(cache.GetHeadings("ann", "term?", {}), IsEmpty());
-  EXPECT_THAT(cache.GetHeadings("bob", "fee?", {}), ElementsAre("bob"));
+  EXPECT_THAT(cache.GetHeadings("ann", "fee?", {}), testing::Eq(std::nullopt));
+  EXPECT_THAT(cache.GetHeadings("ann", "term?", {}), testing::Eq(std::nullopt));
+  EXPECT_THAT(cache.GetHeadings("bob", "fee?", {}), testing::Optional(ElementsAre("bob")));
   cache.EraseEntriesUnusedSince(ExpansionCache::Clock::now());
-  EXPECT_THAT(cache.GetHeadings("bob", "fee?", {}), IsEmpty());
+  EXPECT_THAT(cache.GetHeadings("bob", "fee?", {}), testing::Eq(std::nullopt));
 }
 
 }  // namespace

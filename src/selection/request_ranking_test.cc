@@ -126,12 +126,33 @@ TEST_F(RequestRankingTest, ScenarioGetsTwiceTheBudget) {
 }
 
 TEST_F(RequestRankingTest, FloorAppliesToTheTaskOfTheRequestsKind) {
-  const SelectionStep step{.tasks = {{"list", 8, 0.8, 0.4}, {"letter", 8, 0.8, 0.6}}};
-  EXPECT_TRUE(AnalyzeRequest(BuildLeaseText(), "Who pays?").IsKindAboveFloor(step, 0.85));
+  const SelectionStep step{.prompt_token_count = 50000,
+                           .tasks = {{"list", 8, 0.8, 0.4}, {"letter", 8, 0.8, 0.6}}};
+  EXPECT_TRUE(AnalyzeRequest(BuildLeaseText(), "Who pays?").CheckStepScore(step, 0.85));
   kind_ = RequestKind::kLetter;
   const PromptAnalysis analysis = AnalyzeRequest(BuildLeaseText(), "Ask for the deposit.");
-  EXPECT_FALSE(analysis.IsKindAboveFloor(step, 0.85));
-  EXPECT_TRUE(analysis.IsKindAboveFloor(step, 0.7));
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.85));
+  EXPECT_TRUE(analysis.CheckStepScore(step, 0.7));
+  kind_ = RequestKind::kDrafting;
+  EXPECT_FALSE(
+      AnalyzeRequest(BuildLeaseText(), "Redraft the deposit clause.").CheckStepScore(step, 0));
+}
+
+TEST_F(RequestRankingTest, ScoreAppliesOnlyToTheScoredLengthAndRanking) {
+  const PromptAnalysis analysis = AnalyzeRequest(BuildLeaseText(), "Who pays?");
+  const auto check_ranking = [&](const RankingIdentity& ranking) {
+    return analysis.CheckStepScore({.prompt_token_count = 50000, .ranking = ranking}, 0);
+  };
+  EXPECT_TRUE(check_ranking({}));
+  EXPECT_FALSE(check_ranking({.version = kRankingVersion - 1}));
+  EXPECT_FALSE(check_ranking({.encoder_hash = "other"}));
+  EXPECT_FALSE(check_ranking({.uses_draft_model = true}));
+
+  const int token_count = analysis.GetFirstTurnTokenCount();
+  SelectionStep step{.prompt_token_count = token_count / 2};
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0));
+  step.max_prompt_token_count = token_count;
+  EXPECT_TRUE(analysis.CheckStepScore(step, 0));
 }
 
 TEST_F(RequestRankingTest, BudgetOfALongDocumentIsCappedButHoldsALongSystemMessage) {

@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/shared_snapshot.h"
 #include "selection/analyzed_prompt.h"
 #include "selection/document_sentences.h"
@@ -61,8 +62,9 @@ Selectability DecideSelectability(std::span<const UserTurn> turns,
 // Starts to classify `request`. Returns a classifier that waits for that, and so finds it cached.
 RequestClassifier PrefetchClass(const RequestClassifier& classify_requests,
                                 const std::string& request) {
-  const std::shared_future<void> prefetch =
-      std::async(std::launch::async, [=] { classify_requests({&request, 1}); });
+  const std::shared_future<void> prefetch = std::async(std::launch::async, [=] {
+    classify_requests({&request, 1});
+  });
   return [=](std::span<const std::string> texts) {
     prefetch.wait();
     return classify_requests(texts);
@@ -82,6 +84,11 @@ struct ExpansionModel {
     spdlog::warn("a request was not expanded: {}", headings.error().message);
     return std::nullopt;
   }
+};
+
+struct Expansion {
+  ClauseHeadings headings;
+  RankingIdentity ranking;  // Of a search with `headings`.
 };
 
 }  // namespace
@@ -114,17 +121,25 @@ struct Selector::State {
       GetEmbeddings(cache_scope, *documents, limits);
   }
 
+  // `model` can be null.
+  RankingIdentity IdentifyRanking(const ExpansionModel* model) const {
+    return {.encoder_hash = EncodeHex(ComputeEncoderHash(files)),
+            .uses_draft_model = model != nullptr,
+            .draft_model_hash = model != nullptr ? model->GetModelId() : ""};
+  }
+
   // Unless `is_recent`, these two return only a cached result.
-  ClauseHeadings ExpandRequest(const std::string& cache_scope, const std::string& request,
-                               bool is_recent) {
+  Expansion ExpandRequest(const std::string& cache_scope, const std::string& request,
+                          bool is_recent, const RoutingOptions& routing) {
     const std::shared_ptr<const ExpansionModel> model = expansion_model.GetValue();
-    if (!model) return {};
+    if (!model || !routing.expands_requests) return {.ranking = IdentifyRanking(nullptr)};
     const std::function expand_request = [&] {
       const ModelTask task{ModelTaskKind::kExpansion, model->GetModelId(), {request}};
-      return model->dispatch_task(task, [&] { return model->RunTask(task); })
-          .value_or(ClauseHeadings());
+      return model->dispatch_task(task, [&] { return model->RunTask(task); });
     };
-    return expansions.GetHeadings(cache_scope, request, is_recent ? expand_request : nullptr);
+    const std::optional<ClauseHeadings> headings = expansions.GetHeadings(
+        cache_scope, model->GetModelId() + request, is_recent ? expand_request : nullptr);
+    return {headings.value_or(ClauseHeadings()), IdentifyRanking(headings ? model.get() : nullptr)};
   }
 
   std::string TranslateRequest(const std::string& cache_scope, const std::string& request,
@@ -135,7 +150,7 @@ struct Selector::State {
     };
     const auto texts =
         translations.GetHeadings(cache_scope, request, is_recent ? translate_request : nullptr);
-    return texts.empty() ? "" : texts.front();
+    return texts ? texts->front() : "";
   }
 
   // Fills the sentences and searches of `result`.
@@ -176,18 +191,18 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
   const auto is_recent = [&](size_t index) {
     return index + kMaxExpandedTurnCount >= turns.size();
   };
-  auto pending_headings = std::async([&] {
-    std::vector<ClauseHeadings> headings(turns.size());
+  auto pending_expansions = std::async([&] {
+    std::vector<Expansion> results(turns.size());
     for (size_t index = 0; index < turns.size(); ++index) {
       if (!is_searched(questions[index])) continue;
-      headings[index] =
-          ExpandRequest(cache_scope, GetMainQuery(questions[index].queries).text, is_recent(index));
+      results[index] = ExpandRequest(cache_scope, GetMainQuery(questions[index].queries).text,
+                                     is_recent(index), routing);
     }
-    return headings;
+    return results;
   });
   const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, documents, routing.limits);
   if (std::ranges::count(embeddings, nullptr) > 0) return Selectability::kInterrupted;
-  std::vector<ClauseHeadings> headings = pending_headings.get();
+  std::vector<Expansion> turn_expansions = pending_expansions.get();
   std::vector<TurnSearch> searches;
   // A turn's search sees no later document, so that later turns do not change its result.
   std::unique_ptr<SentenceRanker> ranker;
@@ -207,19 +222,22 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
           TranslateRequest(cache_scope, request, is_recent(index), routing);
       if (!translation.empty()) {
         queries = {EmbedRequest(*encoder, translation)};
-        headings[index] = ExpandRequest(cache_scope, queries.front().text, is_recent(index));
+        turn_expansions[index] =
+            ExpandRequest(cache_scope, queries.front().text, is_recent(index), routing);
       }
     }
-    auto ranking = RankSentences(*encoder, *ranker, sentences, queries, headings[index]);
+    auto ranking =
+        RankSentences(*encoder, *ranker, sentences, queries, turn_expansions[index].headings);
     if (!ranking) return Selectability::kUnfamiliarText;
     searches.push_back({*std::move(ranking), turns[index].passage_position,
-                        turns[index].end_position, questions[index].kind});
+                        turns[index].end_position, questions[index].kind,
+                        turn_expansions[index].ranking});
   }
 
   result.sentences = std::move(documents.prompt_sentences);
   result.searches = std::move(searches);
-  // The draft model names a wrong clause for a fifth of such requests.
-  if (selectability == Selectability::kSelectable && !routing.forces_passages &&
+  // The draft model names a wrong clause for a fifth of such requests, and no score covers them.
+  if (selectability == Selectability::kSelectable &&
       result.searches.back().ranking.uses_only_headings) {
     return Selectability::kUntranslatedRequest;
   }
@@ -281,7 +299,7 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
     if (!request.empty() && turns.size() == 1) {
       expansion = std::async(std::launch::async, [&, request] {
         state_->ExpandRequest(cache_scope, JoinSentences(ListQuestionSentences(request)),
-                              /*is_recent=*/true);
+                              /*is_recent=*/true, routing);
       });
     }
     if (prompt.size() <= kMaxEagerEmbeddingTokenCount) {
@@ -335,6 +353,10 @@ std::vector<QueryEmbedding> Selector::EmbedQueryTexts(std::span<const std::strin
 }
 
 const SentenceEncoder& Selector::GetEncoder() const { return *state_->encoder; }
+
+RankingIdentity Selector::GetRankingIdentity() const {
+  return state_->IdentifyRanking(state_->expansion_model.GetValue().get());
+}
 
 std::shared_ptr<void> Selector::PauseEncoder() { return state_->gate.AcquirePause(); }
 

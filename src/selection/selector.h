@@ -76,6 +76,9 @@ class Selector {
 
   const SentenceEncoder& GetEncoder() const;
 
+  // Returns the ranking of a request whose expansion, if there is an expander, succeeds.
+  RankingIdentity GetRankingIdentity() const;
+
   // See EncoderGate::AcquirePause.
   std::shared_ptr<void> PauseEncoder();
 

@@ -67,7 +67,8 @@ def test_draft_model_is_copied_from_a_peer_and_repaired(
     assert "no peer offers" in wait_for_draft_state(cluster.nodes[0], "failed")["failure"]
     assert "without the draft model" in cluster.run_command("doctor").stdout
     body = build_chat_body(f"{SUPPLY_AGREEMENT}\n\nQuestion: Which law governs?", scope="passages")
-    assert cluster.nodes[0].request_json(CHAT_PATH, body)["seqsplit"]["read_share"] < 1
+    # The only step was scored with the draft model, and the whole contract exceeds the context.
+    assert read_error(cluster.nodes[0], CHAT_PATH, body)[1]["code"] == "context_length_exceeded"
 
     source = cluster.describe_new_node("source", *ENCODER_FLAGS, "--draft-model", draft_directory)
     cluster.start_node(source)
@@ -75,7 +76,9 @@ def test_draft_model_is_copied_from_a_peer_and_repaired(
     joiner = cluster.describe_new_node("joiner", *ENCODER_FLAGS)
     cluster.start_node(joiner)
     wait_for_draft_state(joiner, "loaded")
-    cluster.verify_response(joiner.request_json(CHAT_PATH, body)["id"])
+    reply = joiner.request_json(CHAT_PATH, body)
+    assert reply["seqsplit"]["read_share"] < 1
+    cluster.verify_response(reply["id"])
 
     joiner.stop(signal.SIGINT)
     [weights_path] = Path(joiner.data_dir).glob("draft-model/*/model.safetensors")

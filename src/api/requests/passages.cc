@@ -1,5 +1,7 @@
 #include "api/requests/passages.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "api/requests/generation_request.h"
@@ -89,9 +91,15 @@ size_t EstimateEncoderBytes(const RequestContext& context, const GenerationReque
 }
 
 RoutingOptions BuildRoutingOptions(const RequestContext& context) {
-  return context.services.settings.selection->BuildRoutingOptions(
-      context.services.cluster.GetSettings()->calibration.routing_probe,
-      context.principal.GetEmbeddingScope());
+  const auto settings = context.services.cluster.GetSettings();
+  RoutingOptions routing = context.services.settings.selection->BuildRoutingOptions(
+      settings->calibration.routing_probe, context.principal.GetEmbeddingScope());
+  // An expansion would rule out steps that were scored without a draft model.
+  const std::vector<SelectionStep> steps = ListPermittedSteps(*settings);
+  routing.expands_requests = steps.empty() || std::ranges::any_of(steps, [](const auto& step) {
+                               return IsScoredWithRanking(step, {.uses_draft_model = true});
+                             });
+  return routing;
 }
 
 PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
@@ -129,12 +137,15 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   if (options.repeats_passages) {
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }
-  if (!steps.empty() && analysis.GetSelectability() != Selectability::kSelectable) {
-    list.selection_obstacle = DescribeSelectability(analysis.GetSelectability());
-  }
   const double selection_floor = services.cluster.GetSettings()->selection_floor.value_or(1);
+  std::vector<std::string> obstacles;
   for (const SelectionStep& step : steps) {
-    if (!analysis.IsKindAboveFloor(step, selection_floor)) continue;
+    if (const Status status = analysis.CheckStepScore(step, selection_floor); !status) {
+      if (std::ranges::count(obstacles, status.error().message) == 0)
+        obstacles.push_back(status.error().message);
+      continue;
+    }
+    list.selection_obstacle = "no permitted selection step fits this request";
     const int token_budget = analysis.ComputeTokenBudget(step);
     for (int first_turn = 0; first_turn < analysis.CountTurns(); ++first_turn) {
       if (first_turn > 0 && first_turn < analysis.CountTurns() - kRestartTurnCount) continue;
@@ -144,8 +155,9 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
           {std::move(ranges), analysis.GetGapTokens(), step.name, analysis.GetExcerptNote()});
     }
   }
-  if (!steps.empty() && list.variants.size() == 1 && list.selection_obstacle.empty())
-    list.selection_obstacle = "no permitted selection step fits this request";
+  if (list.selection_obstacle.empty())
+    list.selection_obstacle = fmt::to_string(fmt::join(obstacles, "; "));
+  if (list.variants.size() > 1) list.selection_obstacle.clear();
   return list;
 }
 

@@ -14,12 +14,17 @@ using nlohmann::json;
 
 json FormatModel(const ApiServices& services, const StatusRead& status) {
   const HttpServerSettings& settings = services.settings;
+  const std::vector<SelectionStep> steps = ListPermittedSteps(*services.cluster.GetSettings());
+  int selection_token_limit = 0;
+  for (const SelectionStep& step : steps)
+    selection_token_limit = std::max(selection_token_limit, GetDocumentTokenLimit(step));
   return {{"id", settings.model_name},
           {"object", "model"},
           {"created", 0},
           {"owned_by", "seqsplit"},
           {"model_hash", settings.model_shape.model_hash},
-          {"selects_passages", !ListPermittedSteps(*services.cluster.GetSettings()).empty()},
+          {"selects_passages", !steps.empty()},
+          {"selection_token_limit", selection_token_limit},
           {"max_model_len", status.context_token_limit > 0 ? status.context_token_limit
                                                            : settings.context_token_limit}};
 }

@@ -146,11 +146,13 @@ export class Attachments {
   }
 
   #showExcessLength() {
-    const { max_model_len: limit, selects_passages: selectsPassages } = this.client.model;
+    const { max_model_len: limit, selection_token_limit: selectionLimit } = this.client.model;
     const cause = `This text is too long to be read whole (at most ${limit.toLocaleString()} tokens). `;
-    const remedy = selectsPassages
-      ? "You can ask about single clauses. A summary or a list is made section by section, which takes minutes."
-      : "It is read section by section, which takes minutes.";
+    const remedy =
+      selectionLimit > limit
+        ? `You can ask about single clauses if it has at most ${selectionLimit.toLocaleString()} tokens. ` +
+          "Anything else, such as a summary or a list, is made section by section, which takes minutes."
+        : "It is read section by section, which takes minutes.";
     const notice = createNotice("warning", cause, remedy);
     this.lengthNotices.replaceChildren(notice);
   }

@@ -154,6 +154,8 @@ Traffic ApplySelectionFloor(const PlannerSettings& settings, Traffic traffic) {
   for (const SelectionStep& step : settings.calibration.selection_steps) {
     const int token_count = CountKeptTokens(step, traffic.prompt_token_count);
     if (IsStepPermitted(step, settings.selection_floor) &&
+        IsScoredWithRanking(step, GetDefaultRanking(settings.calibration)) &&
+        traffic.prompt_token_count <= GetDocumentTokenLimit(step) &&
         token_count < traffic.prompt_token_count) {
       traffic.document_token_count = std::exchange(traffic.prompt_token_count, token_count);
       traffic.selection_step = step.name;

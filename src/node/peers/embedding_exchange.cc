@@ -13,14 +13,6 @@ namespace {
 // A job's ID is random, so that no late reply matches a job after a restart.
 constexpr size_t kJobIdByteCount = 16;
 
-std::string IdentifyEncoder(const Selector& selector) {
-  std::set<std::string> hashes;
-  for (const ModelFile& file : selector.GetEncoderFiles()) hashes.insert(file.sha256);
-  Sha256 digest;
-  for (const std::string& hash : hashes) digest.Update(hash);
-  return digest.Finish();
-}
-
 }  // namespace
 
 EmbeddingExchange::EmbeddingExchange(boost::asio::io_context& event_loop, PeerNetwork& network,
@@ -54,7 +46,7 @@ void EmbeddingExchange::SendRequests(const std::shared_ptr<EmbeddingJob>& job) {
   wire::PeerMessage message;
   wire::EmbeddingRequest& request = *message.mutable_embedding_request();
   request.set_job_id(GenerateRandomBytes(kJobIdByteCount));
-  request.set_encoder_id(IdentifyEncoder(*selector));
+  request.set_encoder_id(ComputeEncoderHash(selector->GetEncoderFiles()));
   jobs_[request.job_id()] = job;
   size_t index = job->GetTexts().size();
   for (const EmbeddingShare& share :
@@ -69,7 +61,8 @@ void EmbeddingExchange::SendRequests(const std::shared_ptr<EmbeddingJob>& job) {
 
 void EmbeddingExchange::HandleRequest(const NodeId& peer, wire::EmbeddingRequest request) {
   std::shared_ptr<Selector> selector = selection_.GetLoadedSelector();
-  if (selector == nullptr || request.encoder_id() != IdentifyEncoder(*selector) ||
+  if (selector == nullptr ||
+      request.encoder_id() != ComputeEncoderHash(selector->GetEncoderFiles()) ||
       is_embedding_.exchange(true)) {
     return;
   }

@@ -34,6 +34,7 @@ struct RoutingOptions {
   std::function<std::string(std::string_view)> translate_request;
   bool forces_passages = false;  // The caller states that passages suffice for the last request.
   bool checks_record_lists = false;  // See MayNeedEveryRecord.
+  bool expands_requests = true;      // If false, the selector's expander is not used.
   EmbeddingLimits limits;
 };
 

@@ -41,7 +41,13 @@ class RequestRankingTest : public ::testing::Test {
                                                 .file_ranges = {{0, document.size()}}}};
     prompt_ = tokenizer_.EncodeChat(messages).value();
     const auto classify_requests = [&](std::span<const std::string> texts) {
-      return std::vector<RequestClass>(texts.size(), {RequestScope::kPassages, kind_});
+      std::vector<RequestClass> classes;
+      for (const std::string& text : texts) {
+        classes.push_back(sentence_classes_.contains(text)
+                              ? sentence_classes_.at(text)
+                              : RequestClass{RequestScope::kPassages, kind_});
+      }
+      return classes;
     };
     return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
                                     "", {.classify_requests = classify_requests});
@@ -59,6 +65,7 @@ class RequestRankingTest : public ::testing::Test {
   const std::shared_ptr<Selector> selector_ =
       Selector::Load({.encoder_name = std::string(kRandomEncoderName)}).value();
   RequestKind kind_ = RequestKind::kQuestion;
+  std::map<std::string, RequestClass> sentence_classes_;
   std::vector<TokenId> prompt_;
 };
 
@@ -136,6 +143,19 @@ TEST_F(RequestRankingTest, FloorAppliesToTheTaskOfTheRequestsKind) {
   kind_ = RequestKind::kDrafting;
   EXPECT_FALSE(
       AnalyzeRequest(BuildLeaseText(), "Redraft the deposit clause.").CheckStepScore(step, 0));
+}
+
+TEST_F(RequestRankingTest, SentenceAboutTheWholeDocumentPreventsSelection) {
+  sentence_classes_ = {
+      {"put it in Arabic.", {.scope = RequestScope::kWholeDocument}},
+      {"Who pays that?", {.scope = RequestScope::kWholeDocument, .is_continuation = true}}};
+  const auto get_selectability = [&](const std::string& request) {
+    return AnalyzeRequest(BuildLeaseText(), request).GetSelectability();
+  };
+  EXPECT_EQ(get_selectability("Who is the tenant? put it in Arabic."),
+            Selectability::kUncertainScope);
+  EXPECT_EQ(get_selectability("Explain 5.1. put it in Arabic."), Selectability::kUncertainScope);
+  EXPECT_EQ(get_selectability("The roof is leaking. Who pays that?"), Selectability::kSelectable);
 }
 
 TEST_F(RequestRankingTest, ScoreAppliesOnlyToTheScoredLengthAndRanking) {

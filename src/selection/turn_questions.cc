@@ -21,6 +21,23 @@ constexpr size_t kInstructionChunkByteCount = 800;
 constexpr size_t kInstructionOverlapByteCount = 100;
 constexpr size_t kMaxInstructionByteCount = 8 * kInstructionChunkByteCount;
 
+// The probe can miss the second task of "Who is the tenant? Translate it into Arabic."
+bool HasWholeDocumentSentence(std::string_view request,
+                              const RequestClassifier& classify_requests) {
+  // Unlike a search, this also splits before a lower-case letter.
+  static const TextPattern kSeparator(R"((?<=[a-z]{3}[.!]|\d\.|\?)\s+)");
+  std::vector<std::string> sentences;
+  for (const std::string& text : ListQuestionSentences(request)) {
+    for (const std::string_view sentence : kSeparator.SplitText(text)) {
+      if (!sentence.empty()) sentences.emplace_back(sentence);
+    }
+  }
+  return sentences.size() > 1 &&
+         std::ranges::any_of(classify_requests(sentences), [](const RequestClass& sentence) {
+           return sentence.scope == RequestScope::kWholeDocument && !sentence.is_continuation;
+         });
+}
+
 std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
                                         const RequestClassifier& classify_requests) {
   std::vector<RequestClass> classes =
@@ -37,6 +54,10 @@ std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
       // "And for the tenant?" asks for a list if the request before it did.
       result.scope = previous_class->scope;
       result.kind = previous_class->kind;
+    }
+    if (result.scope == RequestScope::kPassages &&
+        HasWholeDocumentSentence(requests[index], classify_requests)) {
+      result.scope = RequestScope::kUncertain;
     }
     previous_class = &result;
   }

@@ -68,7 +68,8 @@ def test_draft_model_is_copied_from_a_peer_and_repaired(
     assert "without the draft model" in cluster.run_command("doctor").stdout
     body = build_chat_body(f"{SUPPLY_AGREEMENT}\n\nQuestion: Which law governs?", scope="passages")
     # The only step was scored with the draft model, and the whole contract exceeds the context.
-    assert read_error(cluster.nodes[0], CHAT_PATH, body)[1]["code"] == "context_length_exceeded"
+    refusal = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=400)
+    assert refusal["error"]["code"] == "context_length_exceeded"
 
     source = cluster.describe_new_node("source", *ENCODER_FLAGS, "--draft-model", draft_directory)
     cluster.start_node(source)

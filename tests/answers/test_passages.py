@@ -95,6 +95,44 @@ def test_prompt_that_may_not_be_selected_is_never_cut(cluster, fields):
     assert reply["error"]["code"] == "context_length_exceeded"
 
 
+def test_documents_longer_than_the_scored_ones_are_not_selected(cluster):
+    node = cluster.nodes[0]
+    token_limit = node.request_json("/v1/models/default")["selection_token_limit"]
+    assert len(SUPPLY_AGREEMENT) < token_limit < 2 * len(SUPPLY_AGREEMENT)
+    one_turn = build_question(2 * SUPPLY_AGREEMENT)
+    two_turns = build_question(SUPPLY_AGREEMENT)
+    two_turns["messages"] += [{"role": "assistant", "content": "Ohio."}, *two_turns["messages"]]
+    for body in (one_turn, two_turns):
+        reply = node.request_json(CHAT_PATH, body, expected_status=400)
+        assert reply["error"]["code"] == "context_length_exceeded"
+
+
+def test_step_of_another_ranking_or_encoder_is_not_used(start_cluster, tmp_path):
+    model_hash = json.loads(run_seqsplit("model", "--model", MODEL).stdout)["model_hash"]
+    ranking = {"version": 1, "uses_draft_model": False}
+    step = {"prompt_token_count": 50000, "compression_name": "lossless", "tasks": []}
+    steps = [
+        step | {"name": name, "share": share, "score": score, "ranking": ranking | fields}
+        for name, share, score, fields in (
+            ("current", 0.06, 0.9, {}),
+            ("other-encoder", 0.1, 0.98, {"encoder_hash": "00"}),
+            ("other-version", 0.12, 0.99, {"version": 0}),
+        )
+    ]
+    table = {"format_version": 4, "numerics_version": 2, "head_scores": [], "ladder": []}
+    table_path = tmp_path / "table.json"
+    table_path.write_text(json.dumps(table | {"model_hash": model_hash, "selection_steps": steps}))
+    flags = ("--calibration-file", table_path, "--selection-floor", 0.85)
+    # The draft model must not rule out a step that was scored without it.
+    cluster = start_cluster(*flags, "--draft-model", MODEL, model=MODEL, node_count=2)
+    node = cluster.nodes[0]
+    wait_until(
+        lambda: (node.request_json("/v1/cluster")["draft_model"] or {}).get("state") == "loaded"
+    )
+    reply = node.request_json(CHAT_PATH, build_question(SUPPLY_AGREEMENT, deadline_ms=3_600_000))
+    assert reply["seqsplit"]["selection_score"] == 0.9
+
+
 def test_scope_selects_without_a_probe_and_rejects_other_values(cluster):
     body = build_question(SUPPLY_AGREEMENT, "Summarize this contract.", scope="passages")
     assert cluster.nodes[0].request_json(CHAT_PATH, body)["seqsplit"]["read_share"] <= 0.12

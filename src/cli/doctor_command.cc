@@ -71,8 +71,8 @@ void CheckMachine() {
 
 // The node runs as the owner of `data_directory`, and reads another user's file through its group.
 void CheckFileMode(Report& report, const fs::path& path, const fs::path& data_directory) {
-  struct stat file {};
-  struct stat directory {};
+  struct stat file{};
+  struct stat directory{};
   if (stat(path.c_str(), &file) != 0 || stat(data_directory.c_str(), &directory) != 0) return;
   const bool needs_group = file.st_uid != directory.st_uid;
   const mode_t forbidden_bits = S_IRWXO | (needs_group ? S_IWGRP : S_IRWXG);

@@ -62,9 +62,8 @@ Selectability DecideSelectability(std::span<const UserTurn> turns,
 // Starts to classify `request`. Returns a classifier that waits for that, and so finds it cached.
 RequestClassifier PrefetchClass(const RequestClassifier& classify_requests,
                                 const std::string& request) {
-  const std::shared_future<void> prefetch = std::async(std::launch::async, [=] {
-    classify_requests({&request, 1});
-  });
+  const std::shared_future<void> prefetch =
+      std::async(std::launch::async, [=] { classify_requests({&request, 1}); });
   return [=](std::span<const std::string> texts) {
     prefetch.wait();
     return classify_requests(texts);

@@ -26,8 +26,14 @@ LEDGER = "invoice,customer,note,amount,status\n" + "".join(
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("routing") / "cluster"
-    with LocalCluster(directory, "--selection-floor", 0.5, model=MODEL, node_count=3) as cluster:
+    directory = tmp_path_factory.mktemp("routing")
+    # Tests force selection with documents beyond the context limit, which no shipped score covers.
+    table = json.loads((TABLE_DIRECTORY / "granite-4.0-350m.json").read_text())
+    for step in table["selection_steps"]:
+        step["max_prompt_token_count"] = 40000
+    (directory / "table.json").write_text(json.dumps(table))
+    flags = ("--calibration-file", directory / "table.json", "--selection-floor", 0.5)
+    with LocalCluster(directory / "cluster", *flags, model=MODEL, node_count=3) as cluster:
         yield cluster
 
 

@@ -27,17 +27,14 @@ constexpr int64_t kMaxCacheBytes = kMaxCacheEntryCount * 320;
 constexpr int64_t kIdleMemoryBytes = int64_t{16} << 20;
 // A false negative can drop the user's words, and a false positive costs only time.
 constexpr double kPastedTextThreshold = -1;
-// Added to the fitted threshold, also of stored probes. See journal/selection-score-conditions.md.
-constexpr double kPassagesLogitMargin = 0.5;
 
 using Logits = std::vector<double>;  // One for each head. Empty if the text could not be processed.
 
 RequestClass ConvertRequestLogits(const Logits& logits, double threshold) {
   if (logits.empty()) return {};
-  RequestClass result{.scope = logits[kPassagesHead] > threshold + kPassagesLogitMargin
-                                   ? RequestScope::kPassages
-                               : logits[kPassagesHead] > 0 ? RequestScope::kUncertain
-                                                           : RequestScope::kWholeDocument};
+  RequestClass result{.scope = logits[kPassagesHead] > threshold ? RequestScope::kPassages
+                               : logits[kPassagesHead] > 0       ? RequestScope::kUncertain
+                                                                 : RequestScope::kWholeDocument};
   // A continuation can inherit kPassages, so that needs the same confidence.
   result.is_continuation =
       logits[kContinuationHead] > (result.scope == RequestScope::kPassages ? 0 : threshold);

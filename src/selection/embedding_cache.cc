@@ -124,8 +124,10 @@ void EmbeddingCache::EraseIf(
   }
 }
 
-void EmbeddingCache::EraseScope(const std::string& scope) {
-  EraseIf([&](const std::string& entry_scope, Clock::time_point) { return entry_scope == scope; });
+void EmbeddingCache::EraseScope(const std::string& scope, Clock::time_point time) {
+  EraseIf([&](const std::string& entry_scope, Clock::time_point last_use_time) {
+    return entry_scope == scope && last_use_time <= time;
+  });
 }
 
 void EmbeddingCache::EraseEntriesUnusedSince(Clock::time_point time) {

@@ -31,8 +31,8 @@ class EmbeddingCache {
   PassageEmbeddings GetEmbeddings(const std::string& scope, std::span<const std::string> texts,
                                   const Embedder& embed_texts, const EmbeddingLimits& limits = {});
 
-  // Running calls of GetEmbeddings with `scope` then store nothing.
-  void EraseScope(const std::string& scope);
+  // As EraseEntriesUnusedSince, for one scope.
+  void EraseScope(const std::string& scope, Clock::time_point time = Clock::time_point::max());
 
   // Erases the entries that were last used at `time` or earlier. Running calls of GetEmbeddings
   // that had started by then store nothing.

@@ -83,8 +83,9 @@ ModelTaskResult SelectionService::RunPeerTask(const ModelTask& task) {
   return selector ? selector->RunPeerTask(task) : std::nullopt;
 }
 
-void SelectionService::EraseScope(const std::string& embedding_scope) {
-  if (const auto selector = selector_.value_or(nullptr)) selector->EraseScope(embedding_scope);
+void SelectionService::EraseScope(const std::string& embedding_scope, Clock::time_point time) {
+  if (const auto selector = selector_.value_or(nullptr))
+    selector->EraseScope(embedding_scope, time);
   if (router_) router_->EraseScope(embedding_scope);
 }
 
@@ -118,16 +119,16 @@ void SelectionService::HandlePurge(const std::string& principal) {
 
 void SelectionService::ScheduleErasure(const std::string& embedding_scope) {
   const std::scoped_lock lock(mutex_);
-  erasure_times_by_scope_.try_emplace(embedding_scope, Clock::now() + kScheduledErasureDelay);
+  refusal_times_by_scope_.emplace(embedding_scope, Clock::now());
 }
 
 void SelectionService::EraseIdleEmbeddings(Clock::duration max_idle_time) {
   if (const auto selector = GetLoadedSelector()) selector->EraseIdleEmbeddings(max_idle_time);
   if (router_) router_->EraseEntriesUnusedSince(Clock::now() - max_idle_time);
   const std::scoped_lock lock(mutex_);
-  std::erase_if(erasure_times_by_scope_, [&](const auto& entry) {
-    const bool is_due = Clock::now() >= entry.second;
-    if (is_due) EraseScope(entry.first);
+  std::erase_if(refusal_times_by_scope_, [&](const auto& entry) {
+    const bool is_due = Clock::now() >= entry.second + kScheduledErasureDelay;
+    if (is_due) EraseScope(entry.first, entry.second);
     return is_due;
   });
 }

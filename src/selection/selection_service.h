@@ -59,7 +59,8 @@ class SelectionService {
   // used.
   void EraseEmbeddings(const std::string& principal, const std::string& cache_scope);
   void HandlePurge(const std::string& principal);
-  // Erases the scope within 20 s. Until then a refused request's retry finds its embeddings.
+  // Erases the scope within 20 s. Until then a refused request's retry finds its embeddings, and
+  // those that it uses are left to its own erasure.
   void ScheduleErasure(const std::string& embedding_scope);
   // Also runs the scheduled erasures that are due.
   void EraseIdleEmbeddings(Clock::duration max_idle_time);
@@ -67,7 +68,8 @@ class SelectionService {
  private:
   // These two require `mutex_`.
   void LaunchLoadIfDue();
-  void EraseScope(const std::string& embedding_scope);
+  void EraseScope(const std::string& embedding_scope,
+                  Clock::time_point time = Clock::time_point::max());
 
   const Loader load_selector_;
   const std::shared_ptr<RequestRouter> router_;
@@ -76,7 +78,7 @@ class SelectionService {
   Result<std::shared_ptr<Selector>> selector_;  // Null until the first load has ended.
   std::map<std::string, std::set<std::string>> scopes_by_principal_;
   std::map<std::string, Clock::time_point> erasure_times_;  // By principal; max() after a purge.
-  std::map<std::string, Clock::time_point> erasure_times_by_scope_;
+  std::multimap<std::string, Clock::time_point> refusal_times_by_scope_;
   Clock::time_point retry_time_;
   Clock::time_point load_deadline_;
   std::shared_future<void> load_;

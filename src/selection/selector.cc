@@ -359,8 +359,9 @@ RankingIdentity Selector::GetRankingIdentity() const {
 
 std::shared_ptr<void> Selector::PauseEncoder() { return state_->gate.AcquirePause(); }
 
-void Selector::EraseScope(const std::string& cache_scope) {
-  state_->cache.EraseScope(cache_scope);
+void Selector::EraseScope(const std::string& cache_scope,
+                          std::chrono::steady_clock::time_point time) {
+  state_->cache.EraseScope(cache_scope, time);
   state_->expansions.EraseScope(cache_scope);
   state_->translations.EraseScope(cache_scope);
 }

@@ -82,8 +82,10 @@ class Selector {
   // See EncoderGate::AcquirePause.
   std::shared_ptr<void> PauseEncoder();
 
-  // Erases every embedding of `cache_scope`, including those that running calls are computing.
-  void EraseScope(const std::string& cache_scope);
+  // Erases every embedding of `cache_scope`, including those that running calls are computing,
+  // unless a call has used it after `time`.
+  void EraseScope(const std::string& cache_scope, std::chrono::steady_clock::time_point time =
+                                                      std::chrono::steady_clock::time_point::max());
 
   // Erases the embeddings that were last used `max_idle_time` ago or earlier. Zero erases all.
   void EraseIdleEmbeddings(std::chrono::steady_clock::duration max_idle_time);

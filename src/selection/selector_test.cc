@@ -82,6 +82,17 @@ TEST_F(SelectorTest, LateRequestEmbedsNothingButUsesCachedEmbeddings) {
   EXPECT_EQ(ClassifyMessage(lease_ + kDepositQuestion), Selectability::kSelectable);
 }
 
+TEST_F(SelectorTest, ErasureForARefusalSparesWhatItsRetryHasUsed) {
+  ClassifyMessage(lease_ + kDepositQuestion);
+  const size_t byte_count = selector_->GetCachedByteCount();
+  const auto refusal_time = std::chrono::steady_clock::now();
+  ClassifyMessage(lease_ + kDepositQuestion);
+  selector_->EraseScope("", refusal_time);
+  EXPECT_GT(selector_->GetCachedByteCount(), byte_count / 2);
+  selector_->EraseScope("", std::chrono::steady_clock::now());
+  EXPECT_EQ(selector_->GetCachedByteCount(), 0);
+}
+
 TEST_F(SelectorTest, StopRequestEndsARunningEmbedding) {
   const std::stop_source stop_source;
   const auto request_stop = [&](const std::shared_ptr<EmbeddingJob>&) {

@@ -69,6 +69,8 @@ Joined requests set the threshold: at a logit of 1.5, 3.6% of the composed whole
 
 I had read a sixth of the validation set's whole-document requests, and the last examples follow its errors, so its gain is no held-out figure.
 
+One question as unlabelled text, before and after each of 55 CUAD contracts, was selected in 108 of 110 cases.
+
 ## The key's deadline
 
 A key's longer deadline applies as soon as a long prompt has no selected variant, and not after a refusal, which would count the request twice. Its first token is still late after the cluster's deadline.

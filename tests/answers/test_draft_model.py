@@ -156,7 +156,9 @@ def test_drafted_answer_is_exact_after_its_owner_is_killed(start_cluster, offlin
     cluster.verify_response(chunks[0]["id"], survivor)
 
 
-def test_expansion_finds_the_clause_for_a_german_request_but_selects_nothing(start_cluster, table_flags):
+def test_expansion_finds_the_clause_for_a_german_request_but_selects_nothing(
+    start_cluster, table_flags
+):
     """The smallest model that follows the examples stands in for the shipped draft model."""
     cluster = start_cluster(*table_flags, "--draft-model", "none", model=MODEL, node_count=2)
     question = "Welche Versicherungen muss der Lieferant abschließen?"

@@ -1,6 +1,7 @@
 """Marks the tests of the README's known issues."""
 
 import subprocess
+import time
 
 import pytest
 from local_cluster import BINARY_PATH
@@ -24,3 +25,11 @@ def run_disabled_test(program_name, test_name):
     command = [BINARY_PATH.with_name(program_name), "--gtest_also_run_disabled_tests"]
     command.append(f"--gtest_filter=*{test_name}")
     return subprocess.run(command, capture_output=True, text=True).stdout
+
+
+def poll_until(get_result, timeout_s):
+    """Returns the first true result, or the last false one after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := get_result()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return result

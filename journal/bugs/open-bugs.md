@@ -1,6 +1,7 @@
 # Why the known issues are open
 
-Each has an expected failure in `tests/known_bugs/`, unless its row says otherwise.
+Each has an expected failure in `tests/known_bugs/`, unless it is [listed without one](#without-an-expected-failure). The test's mark states the cause.
+An issue without a row here was not attempted for lack of time.
 
 | Issue | Why |
 |---|---|
@@ -8,10 +9,7 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | Gemma with outliers in two norms | The checkpoint amplifies any rounding; see below |
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
-| A short attachment in a later turn | Found by the same tester. Since the page sends file boundaries, a short file seems to count as neither request nor document. Not attempted, and without a test |
-| An earlier release's neutral parameter | The stored fingerprint includes the parameter. Not attempted, and without tests |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
-| A disabled account in a directory outage; the audit log's gaps | By design, and without expected failures: an outage must not sign the office out, no reply waits for a read's entry, and a client without a key must not fill the log |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A scribble or a fine mosaic in a scan with an OCR layer; a number that Tesseract cannot read | Their pixels resemble bold print or handwriting, and the language may not be installed ([ocr-layer-disclosed-obscured-words.md](ocr-layer-disclosed-obscured-words.md)) |
 | A centred label in a scan without rules | Neither an order of drawing nor a rule delimits its row ([values-preceded-their-label.md](values-preceded-their-label.md)) |
@@ -31,6 +29,23 @@ Each has an expected failure in `tests/known_bugs/`, unless its row says otherwi
 | A large setting on a very slow link | The change takes about as long as its timeout ([prompts-and-settings-delay-tokens.md](prompts-and-settings-delay-tokens.md)). Not attempted |
 | A resume after a model change | Tokens are a function of the model and the grammar. A fix would keep the old model loaded on every node until its last unfinished record expires |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. [Spares on disk](../faults-at-full-load.md) cover two lost machines in the simulator, but not every 3-3 partition |
+
+## Without an expected failure
+
+| Issue | Why it has no test |
+|---|---|
+| An archive of 0.3.0 that erases an edited table; two versions during a rolling upgrade; the credential names of a person whom 0.3.0 purged; an earlier release's neutral parameter | Each needs the earlier release's program, or a fixture that it wrote in that state. The tests have neither |
+| A disabled account in a directory outage; an admin's access; the audit log's names, omitted sign-ins and repeated entries; a faulty worker's tokens before its audit; unchecked quotations of an answer by sections; a matter's fair share | By design, so no other result is specified. An outage must not sign the office out, a client without a key must not fill the log, and an audit before each token would double the work |
+| A `background` request after its 503 | A node that is cut off cannot know the outcome. `tests/api/test_unsafe_retries.py` asserts that the reply says so |
+| Copies of a whole earlier membership; a predecessor that replaced its secret | No node can distinguish them from a move ([copies-that-no-peer-can-date.md](copies-that-no-peer-can-date.md)). The tests of a snapshot and of a replaced majority show the same outcome |
+| Missed clauses, unmeasured selection scores, invented and miscopied values, passages without a shared word, false findings of `check` | Error rates of real models or on real contracts, which the manual measures |
+| Late or refused first tokens with the `plain` kernel, a slow disk or little margin; false zones; replanned jobs, lost leases and stalls; the pause on a falling link; memory with two machines off and in a backup | They depend on real machines' speed or on 200,000 records, and a test of seconds either misses them or fails under load |
+| Small bodies and schemas beyond a small budget; a conversation past the 7-bit step | Derived from the code and the 8B model's table, and not reproduced |
+| An upload that is stored twice after a pause; an unconfirmed upload on which nodes disagree | The node must stop between two writes, which a signal achieved in 1 of 12 trials of over 15 s each |
+| Cloned drives and FUSE mounts in `sync` | The test needs block devices or FUSE |
+| Word lists with restarts; a wavy line through capitalised words; text of 5% opacity | The right reading is unknown, or an ordinary test asserts today's |
+| A short attachment in a later turn; the mark of two equal passages | Not attempted. Since the page sends file boundaries, a short file seems to count as neither request nor document |
+| The three issues under "Tests" | They concern the tests themselves |
 
 ## Gemma's outliers
 

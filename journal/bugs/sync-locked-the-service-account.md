@@ -9,3 +9,5 @@
 **Cost.** After a rejection that ends by itself, sign-in and the sync resume 8 minutes later by default, unless an admin repeats `directory set`. Nodes that bind at the same moment each count once. During an upgrade, `directory set` through a node of 0.3.0 does not end the wait.
 
 **Test.** `test_rejected_service_password_is_not_repeated`.
+
+**A failed run.** In one of four runs under load, the test after that one got 503. A bind with the replaced password had written its rejection after `directory set` had ended the wait. That write is now an ordered change, which requires the configuration that it used.

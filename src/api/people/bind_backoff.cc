@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <sstream>
+
+#include "cluster/directory_key.h"
 
 namespace seqsplit {
 
@@ -31,10 +34,18 @@ Result<BindBackoff> ReadBindBackoff(ClusterClient& client) {
   });
 }
 
-void WriteBindBackoff(ClusterClient& client, const BindBackoff& backoff) {
-  std::ignore = client.RunCall<ChangeApplied>(WriteRegistryCall{
-      kBindBackoffKey,
-      fmt::format("{} {}", backoff.rejection_count, backoff.last_rejection_unix_ms)});
+void WriteBindBackoff(ClusterClient& client, const DirectoryConfiguration& configuration,
+                      const BindBackoff& backoff) {
+  const auto build_change = [backoff, value = FormatDirectoryConfiguration(configuration).dump()](
+                                const RegistryReader& read_registry) -> Result<RegistryChange> {
+    if (ReadExactValue(read_registry, kDirectoryConfigurationKey) != value)
+      return MakeError(ErrorCode::kConflict, "The directory's configuration was replaced.");
+    RegistryChange change{.is_ordered = true};
+    change.writes.push_back({kBindBackoffKey, fmt::format("{} {}", backoff.rejection_count,
+                                                          backoff.last_rejection_unix_ms)});
+    return change;
+  };
+  std::ignore = client.ChangeRegistry(nullptr, build_change);
 }
 
 }  // namespace seqsplit

@@ -21,7 +21,8 @@ struct BindBackoff {
 
 Result<BindBackoff> ReadBindBackoff(ClusterClient& client);
 
-// A failure only allows another bind.
-void WriteBindBackoff(ClusterClient& client, const BindBackoff& backoff);
+// Does nothing if `configuration` has been replaced. A failure only allows another bind.
+void WriteBindBackoff(ClusterClient& client, const DirectoryConfiguration& configuration,
+                      const BindBackoff& backoff);
 
 }  // namespace seqsplit

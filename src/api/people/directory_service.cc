@@ -128,10 +128,10 @@ Status DirectoryService::RunOnStoredDirectory(const DirectoryConfiguration& conf
   const Status status = RunOnReplicas(configuration, operation);
   const bool is_rejected = !status && status.error().code == ErrorCode::kUnauthenticated;
   if (is_rejected) {
-    WriteBindBackoff(client_, {backoff.rejection_count + 1, GetUnixTimeMs()});
+    WriteBindBackoff(client_, configuration, {backoff.rejection_count + 1, GetUnixTimeMs()});
     return MakeError(ErrorCode::kUnavailable, "{}", status.error().message);
   }
-  if (status && backoff.rejection_count > 0) WriteBindBackoff(client_, {});
+  if (status && backoff.rejection_count > 0) WriteBindBackoff(client_, configuration, {});
   return status;
 }
 

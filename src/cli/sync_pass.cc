@@ -90,6 +90,9 @@ const char* DescribeKeepReason(KeepReason reason) {
       return "until their new version or name is stored with its text";
     case KeepReason::kNotSynced:
       return "that were not synced, and differ from the files with their paths";
+    case KeepReason::kOtherEncoding:
+      return "in another encoding than --encoding, because an upload or another synced directory "
+             "also has them; delete them in the matter to convert them again";
     case KeepReason::kOtherSource:
       break;
   }

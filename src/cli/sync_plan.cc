@@ -189,6 +189,8 @@ class SyncPlanner {
     PlannedWrite write{LocateSource(is_own ? *current->source : new_source, path)};
     if (predecessor != nullptr) write.text_encoding = predecessor->text_encoding;
     if (current != nullptr && !NeedsConversion(*current, local_file)) {
+      if (HasOtherEncoding(*current, local_file))
+        plan_.kept_files[KeepReason::kOtherEncoding].push_back(current);
       // A file that was not synced stays its uploader's, so it gets no source.
       if (current->source_count == 0 || (is_own && write.source == *current->source)) return;
       write.file_id = current->id;
@@ -201,12 +203,19 @@ class SyncPlanner {
         {.source = LocateSource(*file.source, path), .file_id = file.id, .is_move = true});
   }
 
-  static bool NeedsConversion(const StoredFile& file, const LocalFile& local_file) {
+  static bool HasOtherEncoding(const StoredFile& file, const LocalFile& local_file) {
+    return !local_file.was_converted && !local_file.text_encoding.empty() &&
+           local_file.text_encoding != file.text_encoding;
+  }
+
+  bool NeedsConversion(const StoredFile& file, const LocalFile& local_file) const {
     if (file.error_code == "server_error") return true;  // The stored copy is damaged.
     if (local_file.was_converted) return false;
     // The cause of invalid_file can be a timeout or a text encoding.
-    return file.error_code == "invalid_file" ||
-           (!local_file.text_encoding.empty() && local_file.text_encoding != file.text_encoding);
+    if (file.error_code == "invalid_file") return true;
+    // A conversion with another result replaces the file, which is a deletion.
+    return HasOtherEncoding(file, local_file) &&
+           (!HasText(file) || (IsOwn(file) && file.source_count == 1));
   }
 
   void PlanRemoval(const StoredFile& file) {

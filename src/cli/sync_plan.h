@@ -76,6 +76,7 @@ enum class KeepReason : uint8_t {
   kUnknownVolume,
   kUnreadSuccessor,
   kNotSynced,
+  kOtherEncoding,
   kOtherSource,
 };
 

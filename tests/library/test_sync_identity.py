@@ -10,7 +10,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from library_support import LibraryUser
+from library_support import LibraryUser, encode_form
 from local_cluster import wait_until
 from sync_support import SyncedDirectory
 
@@ -70,6 +70,27 @@ def test_corrected_encoding_converts_only_the_files_that_depend_on_it(directory)
     assert "1 uploaded" in directory.run_sync("--encoding", "windows-1251").stdout
     assert "0 uploaded" in directory.run_sync("--encoding", "windows-1251").stdout
     assert "b.txt" in directory.run_sync("--encoding", "utf-8", check=False).stderr
+    assert directory.list_texts() == ["Contract 'a.txt'", RUSSIAN_TEXT]
+
+
+@pytest.mark.parametrize("has_source", [False, True], ids=["uploaded", "synced elsewhere"])
+def test_another_encoding_replaces_no_file_of_another_origin(directory, has_source):
+    directory.write_files("a.txt")
+    content = RUSSIAN_TEXT.encode("cp1251")
+    (directory.path / "b.txt").write_bytes(content)
+    matter_id = directory.user.create_matter()
+
+    def upload_file(encoding, **fields):
+        body, headers = encode_form(content, "b.txt", **fields)
+        path = f"/v1/vector_stores/{matter_id}/files?encoding={encoding}"
+        return directory.user.request_json("POST", path, body, headers=headers)["id"]
+
+    fields = {"sync_source": '{"id": "first", "path": "b.txt"}'} if has_source else {}
+    file_id = upload_file("windows-1251", attributes='{"path": "b.txt"}', **fields)
+    for _ in range(2):
+        assert f"b.txt ({file_id})" in directory.run_sync("--encoding", "windows-1252").stderr
+    # The node does not rely on the client's plan.
+    assert upload_file("windows-1252", sync_source='{"id": "second", "path": "b.txt"}') == file_id
     assert directory.list_texts() == ["Contract 'a.txt'", RUSSIAN_TEXT]
 
 

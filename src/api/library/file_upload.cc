@@ -110,6 +110,8 @@ Status MergeUpload(const Upload& upload, FileInfo& stored) {
   // A sync must never delete a file that was uploaded in another way.
   if (!upload.sync_source.is_null())
     return ListSyncSources(stored).empty() ? Status() : SetSyncSource(stored, upload.sync_source);
+  // A repeat must not revert the changes since the upload with its key.
+  if (upload.key.MatchId(stored.id).value_or(false)) return {};
   json attributes = json::parse(stored.attributes_json);
   attributes.update(json::parse(upload.file.attributes_json));
   if (!AreValidAttributes(attributes)) {
@@ -148,16 +150,23 @@ ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload&
   return equal_file;
 }
 
+// Another text replaces the file, which a sync may do only as the file's only source.
+bool ChangesEncoding(const FileInfo& stored, const Upload& upload) {
+  const std::string& encoding = upload.file.text_encoding;
+  return !encoding.empty() && encoding != stored.text_encoding &&
+         (upload.sync_source.is_null() || !stored.error_code.empty() ||
+          (HasSyncSource(stored, upload.sync_source) && ListSyncSources(stored).size() == 1));
+}
+
 // The cause of an error can be a timeout, or a text encoding that the request now names.
 bool NeedsConversion(const FileInfo& stored, const Upload& upload) {
-  const std::string& encoding = upload.file.text_encoding;
-  return !stored.error_code.empty() || (!encoding.empty() && encoding != stored.text_encoding);
+  return !stored.error_code.empty() || ChangesEncoding(stored, upload);
 }
 
 Result<FileInfo> UpdateEqualFile(const LibraryUser& user, Library& library, const Upload& upload,
                                  const std::string& file_id) {
   return library.UpdateFile(user, upload.file.owner_id, file_id, [&](FileInfo& stored) {
-    if (!upload.file.text_encoding.empty()) stored.text_encoding = upload.file.text_encoding;
+    if (ChangesEncoding(stored, upload)) stored.text_encoding = upload.file.text_encoding;
     return MergeUpload(upload, stored);
   });
 }

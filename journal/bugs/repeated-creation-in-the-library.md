@@ -12,3 +12,10 @@ Letting the later of two duplicates delete itself was rejected, because both can
 **Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless. The rerun with a paused node still left two files in 1 of 12 pauses. The cause was not traced; a write that fails after its manifest, and is completed later, would explain it.
 
 **Tests.** `test_overlapping_uploads_to_one_path_store_one_file` and `test_repeat_with_an_idempotency_key_returns_the_first_object`.
+
+## A repeat undid later changes
+
+The tester of the clients' fixes found that a keyed repeat of a batch or matter attached its files again. That restored a deleted file and reverted attributes; a repeated upload reverted them too.
+Now a stored batch is returned at once, a keyed creation of a matter with files ends by storing a batch that marks it complete, and an upload does not merge its attributes into the file that has its key.
+The cost is one more write for such a matter. The repeat of a request that failed before its end still attaches all files.
+Tests: `test_repeat_with_an_idempotency_key_undoes_no_change` and `test_repeated_upload_with_an_idempotency_key_keeps_updated_attributes`.

@@ -10,3 +10,11 @@ A stored entry for each deleted file was rejected, since it grows the catalog fo
 **Cost.** `before` with a `limit` no longer returns the adjacent page; `after` in the opposite `order` does. A node that restarted since its cursor's deletion can repeat files. `limit=5` on reviews gives the five newest, not the five last edited.
 
 **Tests.** `tests/library/test_lists_and_repeats.py`. One assertion of `test_batch_reports_each_file_and_a_list_survives_deletions` expected the adjacent page and failed; it now expects the whole loop.
+
+## The fix broke a loop that attaches its files again
+
+The tester of the clients' fixes deleted and attached each file in the loop, and got 3 of 7 files, or an endless loop: the cursor took the time of its new attachment.
+Now a file's position is the first time that the node remembers for it, also if both changes fall between two loads of the table.
+Taking the old time only for the cursor was rejected, since an ascending loop would meet each file again at the end.
+The cost: such a file's `created_at` is out of order. The memory is the node's own, so a loop of this kind across the node's restart can still omit or repeat files.
+Test: `test_loop_that_attaches_each_file_again_yields_each_once`.

@@ -169,12 +169,16 @@ Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
 
 void FileTables::RecordDeletedFiles(const FileTable& previous, const FileTable& current) {
   constexpr size_t kMaxDeletedFileCount = 50'000;
+  // A file can have been deleted and attached again between the two tables.
+  const auto get_key = [](const auto& entry) {
+    return std::tie(entry.first, entry.second->created_unix_ms);
+  };
   std::vector<std::pair<std::string, std::shared_ptr<const FileInfo>>> deleted_files;
-  std::ranges::set_difference(previous.files, current.files, std::back_inserter(deleted_files),
-                              previous.files.value_comp());
+  std::ranges::set_difference(previous.files, current.files, std::back_inserter(deleted_files), {},
+                              get_key, get_key);
   for (const auto& [id, file] : deleted_files) {
     const std::string key = file->owner_id + id;
-    if (deleted_file_times_.insert_or_assign(key, file->created_unix_ms).second)
+    if (deleted_file_times_.try_emplace(key, file->created_unix_ms).second)
       deleted_file_keys_.push_back(key);
   }
   for (; deleted_file_keys_.size() > kMaxDeletedFileCount; deleted_file_keys_.pop_front())

@@ -26,7 +26,8 @@ class FileTables {
   // Fails with kUnavailable instead of returning an incomplete table.
   Result<std::shared_ptr<const FileTable>> LoadCompleteTable(const std::string& owner_id);
 
-  // Returns the `created_unix_ms` of one of the last 50,000 files that left a table on this node.
+  // Returns the first `created_unix_ms` of one of the last 50,000 files that left a table on this
+  // node, also if it has been attached again.
   std::optional<int64_t> FindDeletedFileTime(const std::string& owner_id,
                                              const std::string& file_id) const;
 

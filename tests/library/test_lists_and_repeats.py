@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 from api_support import create_openai_client
-from library_support import LibraryUser
+from library_support import LibraryUser, encode_form
 
 ITEM_COUNT = 7
 
@@ -115,3 +115,56 @@ def test_repeat_with_an_idempotency_key_returns_the_first_object(user, clients):
     assert (user.list_file_ids(None), user.list_matter_ids()) == ({file_id}, {matter_id})
     with pytest.raises(openai.UnprocessableEntityError):
         clients[0].files.create(file=("a.txt", b"Term"), purpose="assistants", **options)
+
+
+@pytest.mark.parametrize("order", ["asc", "desc"])
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["same node", "other node"])
+def test_loop_that_attaches_each_file_again_yields_each_once(user, clients, order, writer_index):
+    matter_id, ids = user.create_matter(), upload_files(user, ITEM_COUNT)
+    reader, writer = clients[0].vector_stores, clients[writer_index].vector_stores
+    writer.file_batches.create(matter_id, file_ids=ids)
+    for _ in range(2):
+        listed_ids = []
+        files = reader.files.list(matter_id, order=order, limit=3)
+        for file in itertools.islice(files, 2 * ITEM_COUNT):
+            listed_ids.append(file.id)
+            writer.files.delete(file.id, vector_store_id=matter_id)
+            writer.files.create(matter_id, file_id=file.id)
+        assert listed_ids == (ids if order == "asc" else ids[::-1])
+
+
+@pytest.mark.parametrize("kind", ["matter", "batch"])
+def test_repeat_with_an_idempotency_key_undoes_no_change(user, clients, kind):
+    ids = upload_files(user, 2)
+    matter_id = user.create_matter() if kind == "batch" else None
+
+    def create_object(client):
+        options = {
+            "file_ids": ids,
+            "extra_body": {"attributes": {"status": "draft"}},
+            "extra_headers": {"Idempotency-Key": "first"},
+        }
+        if kind == "matter":
+            return client.vector_stores.create(name="Acme", **options).id
+        return client.vector_stores.file_batches.create(matter_id, **options).id
+
+    created_id = create_object(clients[0])
+    matter_id, files = matter_id or created_id, clients[0].vector_stores.files
+    files.delete(ids[0], vector_store_id=matter_id)
+    files.update(ids[1], vector_store_id=matter_id, attributes={"status": "signed"})
+    assert create_object(clients[1]) == created_id
+    clients[0].files.delete(ids[0])
+    assert create_object(clients[2]) == created_id
+    assert [(file.id, file.attributes) for file in files.list(matter_id)] == [
+        (ids[1], {"status": "signed"})
+    ]
+
+
+def test_repeated_upload_with_an_idempotency_key_keeps_updated_attributes(user):
+    path = f"/v1/vector_stores/{user.create_matter()}/files"
+    body, headers = encode_form(b"Rent", "a.txt", attributes='{"status": "draft"}')
+    headers["Idempotency-Key"] = "first"
+    file_id = user.request_json("POST", path, body, headers=headers)["id"]
+    user.request_json("POST", f"{path}/{file_id}", {"attributes": {"status": "signed"}})
+    file = user.request_json("POST", path, body, headers=headers)
+    assert (file["id"], file["attributes"]) == (file_id, {"status": "signed"})

@@ -123,7 +123,7 @@ ApiResult<HttpResponse> BuildFileListResponse(const HttpRequest& request, const 
                                               const CursorTimeFinder& find_cursor_time) {
   std::vector<ListPosition> positions;
   for (const auto& file : files)
-    positions.push_back({find_cursor_time ? file->created_unix_ms : 0, file->id});
+    positions.push_back({find_cursor_time ? find_cursor_time(file->id).value_or(0) : 0, file->id});
   const auto format_item = [&](size_t index) {
     return ApiResult<json>(std::in_place, format_file(*files[index]));
   };

@@ -30,7 +30,7 @@ struct ListPosition {
   auto operator<=>(const ListPosition&) const = default;
 };
 
-// Returns the `created_unix_ms` of a cursor's item, which can be deleted, if that is known.
+// Returns the time of an item's position, if that is known. A cursor's item can be deleted.
 using CursorTimeFinder = std::function<std::optional<int64_t>(const std::string& id)>;
 
 // Returns the page that the query parameters `limit`, `order`, `after` and `before` select of the

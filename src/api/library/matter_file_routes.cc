@@ -68,16 +68,18 @@ RouteResult CreateMatterFile(RequestContext& context) {
   co_return BuildJsonResponse(FormatMatterFile(files.front()));
 }
 
-// The order is that in which the matter got `files`. An attached file's ID is older than that.
+// The order is that in which the matter first got `files`. An attached file's ID is older than
+// that. A cursor is only an ID, so a file that is attached again has to keep its position.
 ApiResult<HttpResponse> BuildFilteredList(const RequestContext& context, Library& library,
                                           const FileTable& table, FileList files) {
   const HttpRequest& request = context.GetRequest();
   if (const std::string status = request.GetQueryValue("filter"); !status.empty())
     std::erase_if(files, [&](const auto& file) { return GetFileStatus(*file) != status; });
   const auto find_cursor_time = [&](const std::string& id) -> std::optional<int64_t> {
+    if (const auto unix_ms = library.FindDeletedFileTime(context.id, id)) return unix_ms;
     const auto found = table.files.find(id);
-    if (found != table.files.end()) return found->second->created_unix_ms;
-    return library.FindDeletedFileTime(context.id, id);
+    if (found == table.files.end()) return std::nullopt;
+    return found->second->created_unix_ms;
   };
   return BuildFileListResponse(request, files, kDefaultListLimit, FormatMatterFile,
                                find_cursor_time);
@@ -163,19 +165,24 @@ ApiResult<HttpResponse> ListFilesOfBatch(RequestContext& context, Library& libra
   return BuildFilteredList(context, library, *table, std::move(files));
 }
 
-// A batch is complete when its creation returns.
+// A batch is stored after its files, so a repeat that finds it attaches none.
 RouteResult CreateBatch(RequestContext& context) {
   const CreationKey key = ParseCreationKey(context, context.body);
-  const auto select_id = [&](Library& library) -> ApiResult<std::string> {
+  const auto find_stored_id = [&](Library& library) -> ApiResult<std::string> {
     SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(context.id));
     for (const std::string& id : ListBatchIds(*table)) {
       SEQSPLIT_ASSIGN_OR_RETURN(const bool is_repeat, key.MatchId(id));
       if (is_repeat) return id;
     }
-    return key.GenerateId(kBatchIdPrefix);
+    return std::string();
   };
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.child_id, co_await RunOnLibrary(context, select_id));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(context.child_id, co_await RunOnLibrary(context, find_stored_id));
+  if (!context.child_id.empty()) {
+    co_return co_await RunOnLibrary(
+        context, [&](Library& library) { return RetrieveBatch(context, library); });
+  }
+  context.child_id = key.GenerateId(kBatchIdPrefix);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<FileInfo> files,
                                co_await AttachFiles(context, context.child_id));
   co_return co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<HttpResponse> {

@@ -6,6 +6,7 @@
 #include "api/library/library_format.h"
 #include "api/people/people.h"
 #include "api/requests/generation_request.h"
+#include "library/file_batches.h"
 
 namespace seqsplit {
 namespace {
@@ -130,8 +131,36 @@ ApiResult<std::string> FindCreatedMatter(const RegistryReader& read_registry,
   return std::string();
 }
 
+ApiResult<std::string> QueryCreatedMatter(const RequestContext& context, Library& library,
+                                          const CreationKey& key) {
+  ApiResult<std::string> id;
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.GetClient().QueryRegistry([&](const RegistryReader& read_registry) {
+        id = FindCreatedMatter(read_registry, GetLibraryUser(context), key);
+        return Status();
+      }));
+  return id;
+}
+
+// A creation with a key stores this batch after the matter's files. No key has its digits.
+std::string GetCreationBatchId(const std::string& matter_id) {
+  return fmt::format("{}{:011x}{:013}", kBatchIdPrefix, GetLibraryIdTime(matter_id), 0);
+}
+
+// Returns whether the request with `key` has attached all its files, and sets `context.id` if so.
+ApiResult<bool> FindCompletedCreation(RequestContext& context, Library& library,
+                                      const CreationKey& key) {
+  if (key.key_digits.empty()) return false;
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string id, QueryCreatedMatter(context, library, key));
+  if (id.empty()) return false;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(id));
+  if (std::ranges::count(ListBatchIds(*table), GetCreationBatchId(id)) == 0) return false;
+  context.id = id;
+  return true;
+}
+
 // Creates the matter `context.id`, or sets that to the one that has `key`. Returns the files that
-// the request attaches to it.
+// the request still has to attach to it.
 ApiResult<std::vector<FileInfo>> CreateEmptyMatter(RequestContext& context, Library& library,
                                                    const CreationKey& key) {
   SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
@@ -139,6 +168,10 @@ ApiResult<std::vector<FileInfo>> CreateEmptyMatter(RequestContext& context, Libr
   SEQSPLIT_ASSIGN_OR_RETURN(const MatterUpdate update, ParseMatterUpdate(body, fields));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto attachments, ParseAttachments(fields));
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  if (!attachments.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_complete, FindCompletedCreation(context, library, key));
+    if (is_complete) return std::vector<FileInfo>();
+  }
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<FileInfo> files,
                             FindAttachedFiles(context, library, attachments));
   SEQSPLIT_ASSIGN_OR_RETURN(const LibraryTime time, library.ReadTime());
@@ -152,13 +185,7 @@ ApiResult<std::vector<FileInfo>> CreateEmptyMatter(RequestContext& context, Libr
       });
   if (!status) return std::unexpected(key.MarkUnconfirmed(status.error()));
   if (key.key_digits.empty()) return files;
-  ApiResult<std::string> id;
-  SEQSPLIT_RETURN_IF_ERROR(
-      library.GetClient().QueryRegistry([&](const RegistryReader& read_registry) {
-        id = FindCreatedMatter(read_registry, user, key);
-        return Status();
-      }));
-  SEQSPLIT_ASSIGN_OR_RETURN(context.id, id);
+  SEQSPLIT_ASSIGN_OR_RETURN(context.id, QueryCreatedMatter(context, library, key));
   if (context.id.empty()) return MakeUnknownMatterError();
   return files;
 }
@@ -175,7 +202,13 @@ RouteResult CreateMatter(RequestContext& context) {
       co_await CopyFiles(context, std::move(files), context.id, "");
   ApiResult<HttpResponse> response =
       copies ? HttpResponse() : ApiResult<HttpResponse>(std::unexpect, copies.error());
-  if (copies) {
+  if (copies && !copies->empty() && !key.key_digits.empty()) {
+    response = co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<HttpResponse> {
+      SEQSPLIT_RETURN_IF_ERROR(StoreBatch(library, GetLibraryUser(context), context.id,
+                                          GetCreationBatchId(context.id), *copies));
+      return RetrieveMatter(context, library);
+    });
+  } else if (copies) {
     response = co_await RunOnLibrary(
         context, [&](Library& library) { return RetrieveMatter(context, library); });
   }

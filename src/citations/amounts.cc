@@ -17,8 +17,10 @@ constexpr char kDigitGroup[] = R"((?:(?:[ ']|’|\xC2\xA0|\xE2\x80[\x89\xAF])\d{
 constexpr char kTimeUnit[] =
     R"((?i:(?: +|\r?\n(?-i:(?=[a-z])))(?:business |calendar |working )?(?:hour|day|week|month|year)s|-(?:hour|day))\b)";
 constexpr char kMinus[] = "(?:-|−|–)";
+// In "Los Angeles, CA $5,000", the letters name a state.
 constexpr char kSymbol[] =
-    R"((?:(?:\b(?:(?:U\.?S\.?|Cdn\.?|Can|Aus|Mex|HK|NZ|NT|SG|AU|CA|CDN|USD|CAD|AUD|NZD|HKD|SGD|MXN))"
+    R"((?:(?:\b(?!(?<=, )(?:CA|NT) ))"
+    R"((?:(?:U\.?S\.?|Cdn\.?|Can|Aus|Mex|HK|NZ|NT|SG|AU|CA|CDN|USD|CAD|AUD|NZD|HKD|SGD|MXN))"
     R"( ?|[A-Z]{1,3}))?\$|€|(?:\bE)?£))";
 constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|MXN|EUR|GBP)(?![A-Za-z])))";
 constexpr char kName[] = R"((?i:(?:U\.?S\.? )?dollars?|euros?|pounds? sterling)\b)";
@@ -89,20 +91,26 @@ void SetCurrency(std::string_view currency, Amount& amount) {
   }
 }
 
-// Accounts write a loss as "$(5)", and in a table also as "($5)", which in prose repeats an amount.
-bool IsInLossParentheses(std::string_view text, std::string_view amount) {
-  const std::string_view before(text.begin(), amount.begin());
-  return amount.contains('(') || ((before.ends_with("| (") || before.ends_with("\t(")) &&
-                                  std::string_view(amount.end(), text.end()).starts_with(')'));
-}
-
 }  // namespace
+
+bool EndsWithLossParenthesis(std::string_view text) {
+  constexpr size_t kMaxContextByteCount = 60;
+  static const TextPattern kNumberInWords(
+      R"((?i)(?:\b(?:one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]+teen)"
+      R"(|(?:twen|thir|for|fif|six|seven|eigh|nine)ty|hundred|thousand|[mb]illion)|/100) )"
+      R"((?:U\.?S\.? )?(?:dollars?|euros?|pounds?|cents?|per ?cent)(?: sterling)?(?: only)?)"
+      R"([ |\t]+\(\z)");
+  return (text.ends_with("| (") || text.ends_with("\t(")) &&
+         !kNumberInWords.OccursIn(
+             text.substr(text.size() - std::min(text.size(), kMaxContextByteCount)));
+}
 
 bool Amount::IsConfirmedBy(const Amount& evidence) const {
   const bool has_same_spelling = evidence.spelling == spelling ||
                                  evidence.spelling == spelling + ".00" ||
                                  evidence.spelling == spelling + ",00";
-  return value == evidence.value &&
+  const bool is_copy = is_enclosed && parenthesized_value == evidence.parenthesized_value;
+  return (value == evidence.value || is_copy) &&
          (has_same_spelling || (!is_ambiguous && !evidence.is_ambiguous)) &&
          (country.empty() || evidence.country.empty() || country == evidence.country);
 }
@@ -146,13 +154,23 @@ std::vector<Amount> ListAmounts(std::string_view text) {
     SetCurrency(code ? (*code)[1] : prefix.empty() ? suffix : prefix, amount);
     amount.is_ambiguous = HasAmbiguousSeparator(number, amount.value == "€");
     amount.spelling = fmt::to_string(fmt::join(kSpaces.SplitText(number), " "));
-    if (kNegative.OccursIn(whole) || IsInLossParentheses(text, whole)) amount.value += '-';
+    const size_t sign_offset = amount.value.size();
+    const bool has_minus = kNegative.OccursIn(whole);
+    if (has_minus) amount.value += '-';
     amount.value += NormalizeNumber(number, GetMagnitudeExponent(magnitude));
     if (const auto unparsed = kSuffix.FindFirstMatch(rest)) amount.value += (*unparsed)[0];
-    if (!magnitude.empty() || number.contains(',')) continue;
-    if (const auto range_end = kRangeEnd.FindFirstMatch(rest)) {
-      amount.value += fmt::format(" in a range to e{}", GetMagnitudeExponent((*range_end)[1]));
+    if (magnitude.empty() && !number.contains(',')) {
+      if (const auto range_end = kRangeEnd.FindFirstMatch(rest))
+        amount.value += fmt::format(" in a range to e{}", GetMagnitudeExponent((*range_end)[1]));
     }
+    // Accounts write a loss as "$(5)", and in a table also as "($5)" and "($5) million".
+    const std::string_view before(text.begin(), whole.begin());
+    amount.is_enclosed = before.ends_with('(') && !whole.contains('(') &&
+                         (whole.contains(')') || rest.starts_with(')'));
+    if (!amount.is_enclosed && !whole.contains('(')) continue;
+    amount.parenthesized_value = amount.value;
+    if (!has_minus && (!amount.is_enclosed || EndsWithLossParenthesis(before)))
+      amount.value.insert(sign_offset, "-");
   }
   return amounts;
 }

@@ -14,6 +14,9 @@ struct Amount {
   std::string country;              // Of a dollar, if the text names one, as "US$" does.
   std::string spelling;             // The digits and separators, with a plain space for any space.
   bool is_ambiguous = false;        // A separator has two readings, as in "€1.859" and "$250 180".
+  // `value` without the sign that parentheses give it, or empty if it has no parentheses.
+  std::string parenthesized_value;
+  bool is_enclosed = false;  // As in "($5)", which can be a loss or a remark, unlike "$(5)".
 
   // Where either number is ambiguous, `evidence` needs the same spelling, apart from zero cents.
   bool IsConfirmedBy(const Amount& evidence) const;
@@ -22,6 +25,10 @@ struct Amount {
 // Returns whether `rest`, which follows `number`, starts with a magnitude, a group of digits or a
 // fraction of that number.
 bool ContinuesNumber(std::string_view number, std::string_view rest);
+
+// Returns whether `text` ends with a "(" that makes a number negative: one that starts a table's
+// cell, unless the number in words precedes it. In prose, "($5)" repeats an amount.
+bool EndsWithLossParenthesis(std::string_view text);
 
 // "$2 million", "USD 2,000,000.00" and "2m dollars" have the same value.
 std::vector<Amount> ListAmounts(std::string_view text);

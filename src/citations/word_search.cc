@@ -82,12 +82,42 @@ bool CutsTerm(std::span<const TextWord> words, std::span<const TextWord> match) 
          (StartsWithDigit(match.front().source) && is_continued(previous));
 }
 
+// Sets the fields of `word` that depend on the punctuation around it in `text`.
+void ReadPunctuation(std::string_view text, TextWord& word) {
+  std::string_view before(text.begin(), word.source.begin());
+  const std::string_view mark = before.substr(0, before.find_last_not_of(" \t|") + 1);
+  if (mark.ends_with("●") || mark.ends_with("◆")) word.follows_filled_mark = true;
+  if (mark.ends_with("○") || mark.ends_with("◇")) word.follows_filled_mark = false;
+  if (!StartsWithDigit(word.source)) return;
+  bool has_currency = false;
+  for (const std::string_view symbol : {"$", "€", "£"}) {
+    if (!before.ends_with(symbol)) continue;
+    before.remove_suffix(symbol.size());
+    has_currency = true;
+  }
+  word.is_parenthesized = before.ends_with('(');
+  if (!word.is_parenthesized) return;
+  // A number without a unit or a separator can be a label, a year or a telephone's area code.
+  static const TextPattern kUnit(R"(^ ?(?:%|€)\))");
+  static const TextPattern kEnd(R"(^ ?[A-Za-z]{0,8}\))");
+  const std::string_view after(word.source.end(), text.end());
+  const bool is_amount = has_currency || word.source.contains(',');
+  word.is_loss = ((is_amount && kEnd.OccursIn(after)) || kUnit.OccursIn(after)) &&
+                 EndsWithLossParenthesis(before);
+}
+
+// A quotation has no table around its parentheses, and can omit bullets.
+bool MatchesQuotedWord(const TextWord& word, const TextWord& quoted) {
+  return word.key == quoted.key && (!word.is_loss || quoted.is_parenthesized) &&
+         (!word.follows_filled_mark || !quoted.follows_filled_mark ||
+          word.follows_filled_mark == quoted.follows_filled_mark);
+}
+
 std::span<const TextWord> FindWords(std::span<const TextWord> all_words,
                                     std::span<const TextWord> searched_words,
                                     std::span<const TextWord> fragment) {
   for (std::span<const TextWord> rest = searched_words;;) {
-    const std::span<const TextWord> match =
-        std::ranges::search(rest, fragment, {}, &TextWord::key, &TextWord::key);
+    const std::span<const TextWord> match = std::ranges::search(rest, fragment, MatchesQuotedWord);
     if (match.empty() || !CutsTerm(all_words, match)) return match;
     rest = {match.begin() + 1, rest.end()};
   }
@@ -133,8 +163,9 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
       if (category == UTF8PROC_CATEGORY_ND) ExtendNumber(words.back(), rest);
     }
   }
-  // The converter writes the unit "m²" as "m^2".
   for (TextWord& word : words) {
+    ReadPunctuation(text, word);
+    // The converter writes the unit "m²" as "m^2".
     if (word.key != U"2" && word.key != U"3") continue;
     const std::string_view prefix(text.begin(), word.source.begin());
     if (prefix.size() > 1 && prefix.ends_with('^') &&

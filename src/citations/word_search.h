@@ -2,6 +2,7 @@
 
 // Finds whole words in any case and punctuation.
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -12,6 +13,10 @@ namespace seqsplit {
 struct TextWord {
   std::u32string key;  // In lower case.
   std::string_view source;
+  bool is_parenthesized = false;  // A number as in "($5)" and "(5%)".
+  bool is_loss = false;           // Its parentheses make it negative.
+  // Whether a filled or a hollow bullet precedes it. In a form, that is a radio button's state.
+  std::optional<bool> follows_filled_mark;
 };
 
 // A letter of a script without case is a word by itself, because some of those have no spaces. So

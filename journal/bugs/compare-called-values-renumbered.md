@@ -20,3 +20,9 @@ and no other document's name is beside it. "Article 3 shall" and "12 USD" are no
 **Wrong tests.** The property test first expected `replaced` for a value in another column, which can also be a deletion and an insertion. The unit test's first version expected `replaced` for "Article 3 shall survive" to "Article 4" after a new section, which does follow the renumbering.
 
 **Tests.** `src/comparison/comparison_test.cc`, `tests/comparison/test_planted_edits.py`.
+
+## References to statutes
+
+The tester of the clients' fixes got `reference_renumbered` for "Article 3 GDPR", "§ 3 BGB" and "Section 3, Housing Act 1988" when the file's own section 3 became 4. Only a preposition marked another document.
+Now an adjacent acronym, a statute's title and "the Agreement dated" do too. An own reference beside an acronym is then `replaced`, which hides nothing.
+A keyword that the headings lack is no evidence, since most headings have only a number. Test: `ChangedValueIsNeverRenumbered`.

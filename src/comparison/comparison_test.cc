@@ -102,7 +102,10 @@ TEST(ComparisonTest, ChangedValueIsNeverRenumbered) {
        {"Hourly rate: {} USD.", "Unit price\t{} EUR", "Users: {}. Others cost extra.",
         "Delivery: {} MAY 2027.", "{}.5 Percent is due.\n4.4 Times.", "Pay as in Schedule {}.",
         "Pay under Section {} of the Loan Agreement.",
-        "Pay under Sections {} and 9 (Tax) of the Lease.", "Pay under Code Section {}."}) {
+        "Pay under Sections {} and 9 (Tax) of the Lease.", "Pay under Code Section {}.",
+        "See Article {} GDPR.", "GDPR Article {} applies.", "See § {} BGB.",
+        "See § {} Abs. 1 StGB.", "See Section {}, Housing Act 1988.",
+        "See Section {} of the Agreement dated 1 May 2020."}) {
     for (const bool has_new_section : {false, true}) {
       for (int value = 2; value < 6; ++value) {
         const std::string old_text = fmt::format(fmt::runtime(format), value);

@@ -201,15 +201,19 @@ void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view te
 }
 
 // Returns whether `reference`, a view of `text`, can name a part of another document, as in
-// "Section 2 of the Loan Agreement" and "Code Section 2".
+// "Section 2 of the Loan Agreement", "Code Section 2", "§ 2 BGB" and "Section 2, Housing Act".
 bool CanBeExternalReference(std::string_view text, std::string_view reference) {
   constexpr size_t kMaxContextByteCount = 200;
   static const TextPattern kAfter(
-      R"(^(?:\s?\([^()]*+\)|(?:,?\s(?:and|or|to|through|&)|,)\s(?:[A-Za-z]+\s)?\d[\d.]*+)*+,?\s++)"
-      R"((?:there(?:of|to|in)|of\s++(?!this\b|these\b|the\sAgreement\b))"
-      R"(|(?:to|in|under)\s++(?:the\s++)?+(?!Agreement\b)[A-Z]))");
+      R"(^(?:\s?\([^()]*+\)|(?:,?\s(?:and|or|to|through|&)|,)\s(?:[A-Za-z]+\s)?\d[\d.]*+)"
+      R"(|\s(?:Abs|Nr|Satz|para|lit)\.?\s\w{1,3}+)*+,?\s++)"
+      R"((?:there(?:of|to|in)|of\s++(?!this\b|these\b|the\sAgreement\b(?!,?\s(?:dated|of)\b)))"
+      R"(|(?:to|in|under)\s++(?:the\s++)?+(?!Agreement\b(?!,?\s(?:dated|of)\b))[A-Z])"
+      R"(|(?<= )(?:[A-Z][a-z]*+[A-Z]\w*+(?! [A-Z]{2})|(?:[A-Z][\w']*+\s(?:(?:and|of)\s)?){0,6})"
+      R"((?:Act|Code|Regulations?|Directive|Ordinance|Convention|Treaty)\b)))");
   static const TextPattern kBefore(
-      R"((?:[a-z,] [A-Z][\w']*+|Act|Code|U\.?S\.?C\.?|C\.?F\.?R\.?),?\s\z)");
+      R"((?:[a-z,] [A-Z][\w']*+|Act|Code|U\.?S\.?C\.?|C\.?F\.?R\.?),?\s\z)"
+      R"(|(?<![A-Z] )\b[A-Z][a-z]*+[A-Z]\w*+,? \z)");
   const std::string_view before(text.begin(), reference.begin());
   return kAfter.OccursIn(
              std::string_view(reference.end(), text.end()).substr(0, kMaxContextByteCount)) ||

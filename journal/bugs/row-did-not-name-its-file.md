@@ -10,6 +10,10 @@
 
 **Cost.** The prompt of a file with a path changes, so its stored context is computed once more.
 
-**Limit.** The excerpts of `file_search` still have only the name.
-
 **Tests.** `tests/reviews/test_table_rows.py`.
+
+## The same in `file_search`
+
+The tester of the clients' fixes found that the model read "Unit 1/lease.txt" and "Unit 2/lease.txt" under one name, and that an answer which named one cited both.
+The excerpts, the citations and the index now use the path. An answer with only the name still cites both. The cost: a file that moves to another directory is indexed again.
+Tests: `tests/library/test_file_search_paths.py`.

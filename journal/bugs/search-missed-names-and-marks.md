@@ -9,3 +9,8 @@
 **Cost.** Each passage has a few more terms. The index's size and the recall on CUAD were not measured again.
 
 **Tests.** `FindsEveryWordOfAFileAndItsName`, `FindsAKoreanNounWithAParticle` and `NamesTheFilesWithoutText` in `search_service_test.cc`.
+
+## An English word beside Japanese or Korean
+
+The tester of the clients' fixes did not find "IT" in "IT部門". A token was split by script after the test for a function word, and after stemming, so "warranties를" was missed too.
+The text is now split before the tokenizer. Test: `FindsAnEnglishWordThatAdjoinsAnotherScript`.

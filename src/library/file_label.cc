@@ -12,4 +12,9 @@ std::string GetFileLabel(const FileInfo& file) {
   return text.ends_with('/' + file.name) && !has_control ? text : file.name;
 }
 
+bool HaveSameLabel(const FileInfo& first, const FileInfo& second) {
+  return first.name == second.name && (first.attributes_json == second.attributes_json ||
+                                       GetFileLabel(first) == GetFileLabel(second));
+}
+
 }  // namespace seqsplit

@@ -10,4 +10,6 @@ namespace seqsplit {
 // and ends with its name, and otherwise the name. The page's getFilePath has the same rule.
 std::string GetFileLabel(const FileInfo& file);
 
+bool HaveSameLabel(const FileInfo& first, const FileInfo& second);
+
 }  // namespace seqsplit

@@ -14,6 +14,8 @@
 
 namespace seqsplit {
 
+struct FileInfo;
+
 struct IndexedPassage {
   uint32_t begin = 0;  // These two are offsets in its file's text.
   uint32_t end = 0;
@@ -69,7 +71,7 @@ struct IndexedFile {
   std::shared_ptr<IndexShard> shard;
   uint32_t first_row = 0;
   std::vector<IndexedPassage> passages;
-  std::string name;  // Its terms are in the first row.
+  std::shared_ptr<const FileInfo> file;  // The terms of its label are in the first row.
 };
 
 }  // namespace seqsplit

@@ -4,6 +4,8 @@
 #include <future>
 #include <utility>
 
+#include "library/file_label.h"
+
 namespace seqsplit {
 namespace {
 
@@ -28,7 +30,8 @@ std::shared_ptr<const IndexedFile> LibraryIndex::FindFile(const FileInfo& file) 
   const auto matter = matters_.find(file.owner_id);
   if (matter == matters_.end()) return nullptr;
   const auto found = matter->second.files.find(file.id);
-  const bool is_current = found != matter->second.files.end() && found->second->name == file.name;
+  const bool is_current =
+      found != matter->second.files.end() && HaveSameLabel(*found->second->file, file);
   return is_current ? found->second : nullptr;
 }
 
@@ -95,7 +98,8 @@ void LibraryIndex::ApplyTable(const std::string& matter_id,
   if (matter.table == table) return;
   std::erase_if(matter.files, [&](const auto& entry) {
     const auto found = table->files.find(entry.first);
-    if (found != table->files.end() && found->second->name == entry.second->name) return false;
+    if (found != table->files.end() && HaveSameLabel(*found->second, *entry.second->file))
+      return false;
     matter.retired_shards.insert(entry.second->shard);
     return true;
   });
@@ -145,27 +149,27 @@ bool LibraryIndex::IndexFiles(std::span<const SharedFile> files) {
   for (const SharedFile& file : files) {
     analyses.push_back(std::async(std::launch::async, [&]() -> Result<AnalyzedFile> {
       SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, library_.ReadText(*file));
-      return AnalyzeFile(file->name, text.text);
+      return AnalyzeFile(GetFileLabel(*file), text.text);
     }));
   }
   bool is_complete = true;
   for (size_t index = 0; index < files.size(); ++index) {
     Result<AnalyzedFile> analyzed = analyses[index].get();
-    if (analyzed && AddFile(*files[index], *std::move(analyzed))) continue;
+    if (analyzed && AddFile(files[index], *std::move(analyzed))) continue;
     matters_.at(files[index]->owner_id).table = nullptr;
     is_complete = false;
   }
   return is_complete;
 }
 
-Status LibraryIndex::AddFile(const FileInfo& file, AnalyzedFile analyzed) {
-  MatterIndex& matter = matters_.at(file.owner_id);
+Status LibraryIndex::AddFile(const SharedFile& file, AnalyzedFile analyzed) {
+  MatterIndex& matter = matters_.at(file->owner_id);
   if (!matter.open_shard || matter.open_shard->GetRowCount() >= kShardRowCount)
     matter.open_shard = std::make_shared<IndexShard>(byte_count_);
   SEQSPLIT_ASSIGN_OR_RETURN(const uint32_t first_row, matter.open_shard->AddRows(analyzed.rows));
   const std::scoped_lock lock(mutex_);
-  matter.files[file.id] = std::make_shared<const IndexedFile>(
-      IndexedFile{matter.open_shard, first_row, std::move(analyzed.passages), file.name});
+  matter.files[file->id] = std::make_shared<const IndexedFile>(
+      IndexedFile{matter.open_shard, first_row, std::move(analyzed.passages), file});
   return {};
 }
 

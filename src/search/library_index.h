@@ -51,7 +51,7 @@ class LibraryIndex {
   bool IndexFiles(std::span<const SharedFile> files);
   void ApplyTable(const std::string& matter_id, std::shared_ptr<const FileTable> table);
   std::vector<SharedFile> TakePendingFiles();
-  Status AddFile(const FileInfo& file, AnalyzedFile analyzed);
+  Status AddFile(const SharedFile& file, AnalyzedFile analyzed);
 
   LibraryReader& library_;
   const int64_t max_byte_count_;

@@ -114,6 +114,16 @@ TEST_F(SearchServiceTest, CountsAFunctionWordBesideOthersOnlyAsAnAcronym) {
   EXPECT_EQ(ListScores("IS IT A BUDGET"), ListScores("budget"));
 }
 
+TEST_F(SearchServiceTest, FindsAnEnglishWordThatAdjoinsAnotherScript) {
+  library_->AddFile("m", "a", "営業部門の予算");
+  library_->AddFile("m", "b", "新しいIT部門の予算 WHO는 warranties를");
+  for (const char* query : {"IT", "WHO", "warranty", "IT部門"}) {
+    const SearchResult result = SearchMatter(query);
+    ASSERT_FALSE(result.hits.empty()) << query;
+    EXPECT_EQ(result.hits[0].file->name, "b") << query;
+  }
+}
+
 TEST_F(SearchServiceTest, NamesTheFilesWithoutText) {
   library_->AddFile("m", "scan", "");
   ASSERT_EQ(SearchMatter("rent").unsearched_files.size(), 1);

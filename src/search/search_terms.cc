@@ -121,22 +121,25 @@ struct Tokenization {
   TextTerms result;
 };
 
-void AppendWord(std::string_view token, std::vector<std::string>& terms) {
-  bool is_in_hangul = false;
-  for (size_t offset = 0; offset < token.size();) {
-    const auto [code_point, byte_count] = DecodeCharacter(token.substr(offset));
+// Returns `text` with spaces around each character of an unspaced script and each run of Hangul, so
+// that an adjacent English word is a token of its own.
+std::string SeparateScripts(std::string_view text) {
+  std::string separated;
+  for (bool is_in_hangul = false; !text.empty();) {
+    const auto [code_point, byte_count] = DecodeCharacter(text);
     const bool is_unspaced = IsInRanges(code_point, kUnspacedScripts);
     const bool was_in_hangul = std::exchange(is_in_hangul, IsHangulSyllable(code_point));
-    if (offset > 0 && (is_unspaced || is_in_hangul != was_in_hangul)) {
-      terms.emplace_back(token.substr(0, offset));
-      token.remove_prefix(std::exchange(offset, 0));
-    }
-    offset += byte_count;
-    if (!is_unspaced) continue;
-    terms.emplace_back(token.substr(0, offset));
-    token.remove_prefix(std::exchange(offset, 0));
+    if (is_unspaced || is_in_hangul != was_in_hangul) separated += ' ';
+    separated += text.substr(0, byte_count);
+    if (is_unspaced) separated += ' ';
+    text.remove_prefix(byte_count);
   }
-  if (!token.empty()) terms.emplace_back(token);
+  return separated;
+}
+
+bool IsWithoutCase(const std::string& term) {
+  const int32_t code_point = DecodeCharacter(term).code_point;
+  return utf8proc_category(code_point) == UTF8PROC_CATEGORY_LO;
 }
 
 int AppendTerms(void* context, int /*flags*/, const char* bytes, int byte_count, int begin,
@@ -147,7 +150,7 @@ int AppendTerms(void* context, int /*flags*/, const char* bytes, int byte_count,
   for (char& byte : lowercase_word)
     byte = static_cast<char>(byte >= 'A' && byte <= 'Z' ? byte + ('a' - 'A') : byte);
   if (!std::ranges::binary_search(kFunctionWords, lowercase_word)) {
-    AppendWord(std::string_view(bytes, byte_count), result.terms);
+    if (byte_count > 0) result.terms.emplace_back(bytes, byte_count);
     return SQLITE_OK;
   }
   result.function_word_terms.insert(std::string(kFunctionWordPrefix) + lowercase_word);
@@ -199,7 +202,7 @@ Result<TextTerms> ListWordTerms(const std::string& folded) {
   thread_local StemmingTokenizer tokenizer;
   // Composition restores Hangul syllables and voiced kana.
   const bool is_ascii = std::ranges::all_of(folded, [](unsigned char byte) { return byte < 0x80; });
-  return tokenizer.ListTerms(is_ascii ? folded : NormalizeToNfc(folded));
+  return tokenizer.ListTerms(is_ascii ? folded : SeparateScripts(NormalizeToNfc(folded)));
 }
 
 }  // namespace
@@ -233,11 +236,13 @@ Result<std::vector<std::string>> ListQueryTerms(std::span<const std::string> tex
   for (const std::string& text : texts) {
     SEQSPLIT_ASSIGN_OR_RETURN(const TextTerms result, ExtractTerms(text));
     std::ranges::for_each(result.terms, add_term);
-    const bool has_lowercase =
+    // In a query that is all in capitals, "IT" can be the pronoun.
+    const bool can_have_acronyms =
+        std::ranges::any_of(result.terms, IsWithoutCase) ||
         std::ranges::any_of(text, [](char byte) { return byte >= 'a' && byte <= 'z'; });
     for (const std::string& term : result.function_word_terms) {
       if (term.starts_with(kAcronymPrefix)) {
-        if (has_lowercase) add_term(term);
+        if (can_have_acronyms) add_term(term);
       } else if (result.terms.empty()) {
         add_term(term);
         add_term(std::string(kAcronymPrefix) + term.substr(kFunctionWordPrefix.size()));

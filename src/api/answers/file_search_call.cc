@@ -6,6 +6,8 @@
 #include <ranges>
 #include <set>
 
+#include "library/file_label.h"
+
 namespace seqsplit {
 
 using nlohmann::json;
@@ -40,6 +42,13 @@ std::map<std::string, size_t> FindNameEnds(std::string text, std::vector<std::st
   return ends;
 }
 
+std::string GetHitLabel(const json& hit) {
+  FileInfo file;
+  file.name = hit.at("filename");
+  file.attributes_json = hit.at("attributes").dump();
+  return GetFileLabel(file);
+}
+
 }  // namespace
 
 json FormatFileSearchItem(const RecordMetadata& metadata, const std::string& item_id) {
@@ -56,14 +65,17 @@ json ListFileCitations(const RecordMetadata& metadata, std::string_view answer_t
   if (metadata.file_search_call.empty()) return citations;
   const json call = json::parse(metadata.file_search_call);
   std::vector<std::string> names;
-  for (const json& result : call.at("results")) names.push_back(result.at("filename"));
+  for (const json& result : call.at("results"))
+    names.insert(names.end(), {GetHitLabel(result), result.at("filename").get<std::string>()});
   const std::map<std::string, size_t> name_ends = FindNameEnds(std::string(answer_text), names);
   std::set<std::string> file_ids;
   for (const json& result : call.at("results")) {
     const std::string name = result.at("filename");
-    if (!name_ends.contains(name) || !file_ids.insert(result.at("file_id")).second) continue;
+    auto name_end = name_ends.find(GetHitLabel(result));
+    if (name_end == name_ends.end()) name_end = name_ends.find(name);
+    if (name_end == name_ends.end() || !file_ids.insert(result.at("file_id")).second) continue;
     const auto character_count = std::ranges::count_if(
-        answer_text.substr(0, name_ends.at(name)), [](char byte) { return (byte & 0xC0) != 0x80; });
+        answer_text.substr(0, name_end->second), [](char byte) { return (byte & 0xC0) != 0x80; });
     citations.push_back({{"type", "file_citation"},
                          {"file_id", result.at("file_id")},
                          {"filename", name},

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "api/library/library_access.h"
+#include "library/file_label.h"
 #include "search/search_terms.h"
 #include "selection/message_parts.h"
 #include "tokenizer/utf8.h"
@@ -99,7 +100,7 @@ ChatMessage FormatExcerpts(std::vector<SearchHit> hits) {
     std::ranges::sort(first, last, {}, &SearchHit::begin);
     const std::string text = JoinHits({std::exchange(first, last), last});
     const size_t begin = excerpts.content.size();
-    excerpts.content += FormatFilePart(file->name, text);
+    excerpts.content += FormatFilePart(GetFileLabel(*file), text);
     excerpts.file_ranges.push_back({begin, excerpts.content.size()});
   }
   excerpts.content += hits.empty() ? kNoHitNote : kExcerptNote;

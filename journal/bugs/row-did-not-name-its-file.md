@@ -17,3 +17,4 @@
 The tester of the clients' fixes found that the model read "Unit 1/lease.txt" and "Unit 2/lease.txt" under one name, and that an answer which named one cited both.
 The excerpts, the citations and the index now use the path. An answer with only the name still cites both. The cost: a file that moves to another directory is indexed again.
 Tests: `tests/library/test_file_search_paths.py`.
+The page's first version of this read `attributes` of every hit, which failed `test_citation_of_a_search_answer_has_the_page_of_its_hit`, whose hits have none.

@@ -2,7 +2,6 @@
 
 import http.client
 import random
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +11,6 @@ from known_issues import check_known_issue, mark_known_issue, poll_until
 from library_support import LibraryUser
 from local_cluster import LocalCluster
 from review_support import MatterEditor
-from search.test_search import Searcher
 
 from known_bugs.test_known_memory import open_unread_request
 
@@ -37,19 +35,6 @@ def test_attribute_updates_leave_no_record_each(cluster):
         editor.set_file_state(file_id, index)
     is_bounded = poll_until(lambda: count_records() < initial_count + 10, 3)
     check_known_issue(is_bounded, f"{count_records() - initial_count} records were added")
-
-
-@mark_known_issue("an excerpt's label is only the file's name")
-def test_file_search_distinguishes_two_files_of_one_name(cluster):
-    ana = Searcher(cluster, "Ana")
-    for path, rent in (("acme/lease.txt", 900), ("beta/lease.txt", 500)):
-        ana.add_file(f"The rent is {rent}.".encode(), "lease.txt", path=path)
-    body = ana.build_question("What is the rent?")
-    body["tools"][0]["max_num_results"] = 2
-    prompt = ana.read_prompt(ana.request_json("POST", "/v1/responses", body)["id"])
-    assert "900" in prompt and "500" in prompt, prompt
-    labels = re.findall(r"^Document: (.*)", prompt, re.MULTILINE)
-    check_known_issue(len(set(labels)) == 2, prompt)
 
 
 @mark_known_issue("the deadline of a body of over 128 KiB is read in a worker job", is_strict=False)

@@ -287,6 +287,20 @@ def test_citation_of_a_search_answer_has_the_page_of_its_hit(cluster, page):
     assert texts == ["$5 [7.pdf, page 7] or $6", "Not found in the document: $6"]
 
 
+def test_citation_of_a_search_answer_finds_its_hit_by_path(cluster, page):
+    page.browser.get(cluster.nodes[0].url)
+    hits = [{"filename": "a.pdf", "attributes": {"path": f"{n}/a.pdf"}, "text": "$5"} for n in "12"]
+    script = """
+        const [hits, match] = arguments;
+        const { createSearchEvidence } = await import("/assets/search_evidence.js");
+        const citations = [{ match, locations: [] }];
+        return createSearchEvidence(null, hits, { citations }).citations;
+    """
+    match = {"origin": "text", "file": "2/a.pdf", "page": 1, "text": "$5"}
+    [citation] = page.browser.execute_script(script, hits, match)
+    assert citation["match"]["hit"] == hits[1]
+
+
 def test_passage_is_aligned_despite_the_notation(cluster, page):
     page.browser.get(cluster.nodes[0].url)
     for page_text, passage, expected_runs in [

@@ -1,7 +1,6 @@
 // What supports an answer over a matter: the passages that its search found, and its checked citations.
 
 import { createButton, createElement, createNotice } from "./dom.js";
-import { getFilePath } from "./matter_api.js";
 import { describeHit, openHit } from "./matter_search.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
@@ -31,8 +30,7 @@ export function createHitElements(client, hits) {
 /** Returns a TurnEvidence whose `citations`, from GET /v1/records/ID/sources, link to `hits`. */
 export function createSearchEvidence(client, hits, { citations }) {
   const locateInHits = ({ origin, file, page, text }) => {
-    // The prompts of release 0.3.0 have a file's name without its path.
-    const isOfFile = (hit) => [getFilePath(hit), hit.filename].includes(file);
+    const isOfFile = (hit) => hit.filename === file || hit.attributes?.path === file;
     const isMatch = (hit) => text && isOfFile(hit) && collapseSpaces(hit.text).includes(collapseSpaces(text));
     const matches = hits.filter(isMatch);
     // A short text, such as a number, can be part of another one in a second hit.

@@ -10,6 +10,7 @@ An issue without a row here was not attempted for lack of time.
 | The page of a removed node | CORS admits only members' URLs and `allowed_origins`, which the manual promises. Passing the key to another origin in a link would let any link sign a person in as somebody else |
 | A list after an erased record and restarts | Positions are in memory. Storing them would keep a trace of each erased record ([list-after-deleted-record.md](list-after-deleted-record.md)) |
 | A removal between a join and the first start | A key that is recorded at `join` would outlast every removal without being a member that an admin can see or remove ([removal-excludes-joining-node.md](removal-excludes-joining-node.md)). Not attempted |
+| Copies of a whole earlier membership | No node can distinguish them from a move ([copies-that-no-peer-can-date.md](copies-that-no-peer-can-date.md)) |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A scribble or a fine mosaic in a scan with an OCR layer; a number that Tesseract cannot read | Their pixels resemble bold print or handwriting, and the language may not be installed ([ocr-layer-disclosed-obscured-words.md](ocr-layer-disclosed-obscured-words.md)) |
 | A centred label in a scan without rules | Neither an order of drawing nor a rule delimits its row ([values-preceded-their-label.md](values-preceded-their-label.md)) |
@@ -37,7 +38,7 @@ An issue without a row here was not attempted for lack of time.
 | An archive of 0.3.0 that erases an edited table; two versions during a rolling upgrade; the credential names of a person whom 0.3.0 purged; an earlier release's neutral parameter | Each needs the earlier release's program, or a fixture that it wrote in that state. The tests have neither |
 | A disabled account in a directory outage; an admin's access; the audit log's names, omitted sign-ins and repeated entries; a faulty worker's tokens before its audit; unchecked quotations of an answer by sections; a matter's fair share | By design, so no other result is specified. An outage must not sign the office out, a client without a key must not fill the log, and an audit before each token would double the work |
 | A `background` request after its 503 | A node that is cut off cannot know the outcome. `tests/api/test_unsafe_retries.py` asserts that the reply says so |
-| Copies of a whole earlier membership; a predecessor that replaced its secret | No node can distinguish them from a move ([copies-that-no-peer-can-date.md](copies-that-no-peer-can-date.md)). The tests of a snapshot and of a replaced majority show the same outcome |
+| A predecessor that replaced its secret after the restore's inputs | It can reach no restored node, which is the case of the replaced majority's test |
 | Missed clauses, unmeasured selection scores, invented and miscopied values, passages without a shared word, false findings of `check` | Error rates of real models or on real contracts, which the manual measures |
 | Late or refused first tokens with the `plain` kernel, a slow disk or little margin; false zones; replanned jobs, lost leases and stalls; the pause on a falling link; memory with two machines off and in a backup | They depend on real machines' speed or on 200,000 records, and a test of seconds either misses them or fails under load |
 | Small bodies and schemas beyond a small budget; a conversation past the 7-bit step | Derived from the code and the 8B model's table, and not reproduced |

@@ -54,7 +54,8 @@ The other three confuse a notice of non-renewal with one to terminate without ca
 ## The second held-out run
 
 It was planned for 30 other contracts, shortest first, and stopped after 11 for lack of time. The first five were seen before the threshold was chosen, but not used for it.
-[The result](../docs/reviews.md#measurements) misses both goals, 90% right and under 5% of absent clauses with an unmarked value. The share of right cells did not measurably rise from the first run.
+Of 77 cells, 62 were right (9 with a mark), 8 wrong with a mark, 3 wrong without one, and 4 "Not found" for a labelled clause. A row took about 135 s.
+That misses both goals, 90% right and under 5% of absent clauses with an unmarked value. The share of right cells did not measurably rise from the first run.
 The threshold alone reduced the unmarked values from 8 to 3 of 27, and marked three right dates.
 
 | Field | Right of 11 |
@@ -64,3 +65,28 @@ The threshold alone reduced the unmarked values from 8 to 3 of 27, and marked th
 | Notice of non-renewal | 5 |
 
 Not tried: reading only selected passages, which scores higher than the whole contract on other questions, and a second attempt after a rejected quote.
+
+## The third run, with three models
+
+It followed [the fix that keeps a rejected value](bugs/rejected-value-read-not-found.md), and changed nothing. [The manual](../docs/reviews.md#measurements) has the counts.
+The earlier runs did not record their contracts' names, so this one took the ten shortest above their 10,600 tokens. One development contract's length is unknown, so it could be among them.
+They are those of PennTex, USA Synthetic Fuel, XpresSpa, Beyond.com, Vertex Energy (operations), Bicycle Therapeutics, Corio, SPI Energy, Reynolds and On2.
+
+| Column | Question |
+|---|---|
+| Text | What is the date of this contract? |
+| Text | Which state's or country's law governs this contract? |
+| Text | How long is each renewal term of this contract? |
+| Text | How much notice must a party give to stop this contract from renewing? |
+| Text | How much notice is needed to terminate this contract without cause? |
+| Yes or no | Must a party maintain insurance? |
+| Yes or no | Does an assignment of this contract need the other party's consent? |
+
+The 350M ran on two nodes of one thread and the 2B on four. The 8B filled PennTex on three nodes, until the host ran out of memory, and then XpresSpa and Beyond.com on two nodes of two threads.
+Rows that were unfinished when time ran out are not counted, nor two further rows of the 350M. The host was too busy for timings. A marked "No", or a marked sentence that states an absence, counts as right for an absent clause.
+
+- The 350M's check confirmed no value at all, and 19 of its 20 Yes or no cells read "Not found", 11 of them wrongly. Its first answers were not examined.
+- The 2B gave a confirmed "No" for three assignments that need consent. In two, the quotation itself says so. That is the inversion which the change to "Yes" and "No" had removed for the 8B.
+- The 8B still takes another notice period for one without cause, in all three contracts that CUAD labels as having none.
+
+An earlier run of `ask` by sections, with granite-4.0-350m on six one-thread nodes, read 154,000 tokens in 45 sections in 93 s. That model's summary was too vague to use.

@@ -17,7 +17,7 @@ Only the chosen ones were built. Sizes are estimates.
 | Concurrent edits | A head that is swapped after the write: 0.3.0 would show the loser, and a backup can have a head without its file. A reservation without a lock gives 409 for edits that took effect | A revision and an expiring lock from an ordered change |
 | Edits during a backup | Repeated passes over new files, which need not end under continuous edits. Markers as of the start: the parts are erased before the scan reaches them | Replaced files are hidden, and stay while a backup renews a hold |
 | A survivor's markers | Merging no marker of a replacement: a deleted file's earlier versions would return | The marker names its successor |
-| An identity for deletions | One conversation for all versions: an edit through 0.3.0 would erase them all. A count of deletions: it would erase another cluster's unrelated object with the same ID | A random incarnation ID, and one registry entry for each deleted review or checklist |
+| An identity for deletions | One conversation for all versions: an edit through 0.3.0 would erase them all. A count of deletions alone: it would erase another cluster's unrelated object with the same ID. A random ID: a retry gets another one | An incarnation ID from the restore version and that count, and one registry entry for each deleted review or checklist |
 | The same for a file | A registry entry for each deletion, which can be thousands | One more marker, in restored clusters only, which a merge checks |
 | A copy during a deletion | Undoing the copy afterwards, which can erase one that another request has confirmed. A lock, which costs two Paxos slots for each attachment | The copy's line in the write log |
 
@@ -32,7 +32,10 @@ The fixture of 0.3.0 showed that its merges limit a blob's marker to earlier clu
 The hold at first had to be confirmed, so a cluster of two could take no backup with one machine off. An unconfirmed one now suffices, because no file can be replaced in that state.
 
 One repeat of the model-based test restored two versions of a synced file. The likely cause is that the inputs had the upload, but not the later manifest that names its predecessor; they were not examined.
-A replacement is two requests, so the test now accepts both versions after a restore. It still requires exactly one after the merge of all directories.
+A replacement is two requests, so the test now accepts two versions of a synced file after a restore. It still requires exactly one after the merge of all directories.
+
+A tester of the finished design found seven more bugs. They are in the files of the bugs whose fixes they concern:
+[merges](bugs/merge-undid-library-changes.md), [backups](bugs/backup-lost-edited-objects.md), [outages](bugs/changes-undone-after-an-outage.md), [copies](bugs/deleted-file-survived-in-a-copy.md) and [concurrent edits](bugs/concurrent-edits-of-a-table.md).
 
 ## A rolling upgrade
 
@@ -51,6 +54,7 @@ That first run failed there. A second one, which used only upgraded nodes after 
 
 - The markers of edits that 0.3.0 made name no successor, so its survivors and archives can still erase an edited object.
 - While a backup's hold lasts, a node of 0.3.0 lists both versions of a replaced file.
+- A node of 0.3.0 reports a table's revision without the restore version, and checks no `expected_revision`.
 - A file's deletion covers one owner. A merge keeps a copy that the old cluster attached to another matter, and the new cluster's replacement of a file that the old one deleted.
 - If the old cluster erased a matter, and the new one changed the attributes of one of its files, a merge leaves that file listed as damaged.
 - A lost part is found when it is read: a file's text by each node's index, and its bytes by a download.

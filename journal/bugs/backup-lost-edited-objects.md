@@ -9,3 +9,9 @@
 **Cost.** See [Versions of files, tables and checklists](../versions-of-library-objects.md).
 
 **Test.** `test_library_has_every_confirmed_change` in `tests/backups/test_library_sequences.py`, with even seeds.
+
+## Found in the fix, by the storage tester
+
+**A replaced file returned for good.** During the hold, only its successor's manifest hid it. A node of 0.3.0 rewrote that manifest without the link, or deleted only the successor. A file that was attached and replaced twice returned without such a node.
+A manifest now inherits missing links from its blob's earlier ones. A file whose erasure is deferred gets one more manifest, which names its successor, and that blob's marker keeps it hidden.
+Ignoring the hold in a mixed cluster was rejected, because backups would lose files again. Tests: `test_file_that_was_replaced_twice_during_a_backup_hold_stays_deleted`, and `test_replaced_file_stays_deleted`, which needs the binary of 0.3.0.

@@ -9,3 +9,8 @@
 **Cost.** See [Versions of files, tables and checklists](../versions-of-library-objects.md).
 
 **Test.** `tests/reviews/test_review_changes.py`.
+
+## Found in the fix, by the storage tester
+
+**A restored cluster reused the revisions after its backup,** so an `expected_revision` from the old cluster overwrote an edit. Replies now add the restore version of the cluster that wrote the definition.
+Storing that sum was rejected: nodes of 0.3.0 read 32 bits. Test: `test_restored_cluster_reuses_no_revision`.

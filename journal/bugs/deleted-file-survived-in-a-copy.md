@@ -4,8 +4,10 @@
 
 **Cause.** The copy never checked its source again, and the deletion listed the owners once.
 
-**Fix.** A copy checks its source after it has logged its write. The deletion waits for logged writes, and repeats until no copy is left.
+**Fix.** A copy checks its source after it has logged its write. The deletion erases the blobs of logged writes, and repeats until no copy is left.
 
-**Cost.** If a node fails during a write of that file, its deletion gets 503 until the node returns or is removed.
+**Failed attempt.** The deletion first waited for logged writes. The storage tester found that it then got 503 for as long as a node that had crashed in an attachment was off.
 
-**Test.** `test_deleted_file_survives_in_no_concurrent_copy` in `tests/reviews/test_review_changes.py`.
+**Cost.** One catalog change for each unfinished copy.
+
+**Test.** `test_deleted_file_survives_in_no_concurrent_copy` in `tests/reviews/test_review_changes.py`; `test_file_is_deleted_while_the_node_that_copied_it_is_off` in `tests/library/test_library_interruptions.py`.

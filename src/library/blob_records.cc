@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/crypto.h"
+#include "cluster/context_tags.h"
 #include "cluster/merge/merge_rules.h"
 
 namespace seqsplit {
@@ -14,11 +15,14 @@ namespace seqsplit {
 using nlohmann::json;
 
 // These names are stored, so they never change.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    FileInfo, id, name, purpose, sha256, uploader_id, attributes_json, batch_id, created_unix_ms,
-    byte_count, text_byte_count, token_count, page_count, error_code, error_message, blob_id,
-    revision, first_readable_rotation, byte_part_ids, text_part_ids, sync_sources_json,
-    rename_count, text_encoding, replaced_blob_ids, incarnation_id, first_version_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileInfo, id, name, purpose, sha256, uploader_id,
+                                                attributes_json, batch_id, created_unix_ms,
+                                                byte_count, text_byte_count, token_count,
+                                                page_count, error_code, error_message, blob_id,
+                                                revision, first_readable_rotation, byte_part_ids,
+                                                text_part_ids, sync_sources_json, rename_count,
+                                                text_encoding, replaced_blob_ids, incarnation_id,
+                                                first_version_id, successor_blob_id)
 
 namespace {
 
@@ -46,6 +50,18 @@ SharedHeader BuildHeader(const FileInfo& file, const json& api_metadata, std::st
     header->set_response_id(ComputeResponseId(*header));
   } while ((header->response_id() < kFirstPartId) != part.empty());
   return header;
+}
+
+// A node of release 0.3.0 omits the links between versions from a manifest that it rewrites.
+void InheritVersionLinks(std::vector<FileInfo>& manifests) {
+  std::map<std::string_view, const FileInfo*> previous_manifests;  // By blob ID.
+  for (FileInfo& file : manifests) {
+    const FileInfo* previous = std::exchange(previous_manifests[file.blob_id], &file);
+    if (previous == nullptr) continue;
+    if (file.replaced_blob_ids.empty()) file.replaced_blob_ids = previous->replaced_blob_ids;
+    if (file.first_version_id.empty()) file.first_version_id = previous->first_version_id;
+    if (file.successor_blob_id.empty()) file.successor_blob_id = previous->successor_blob_id;
+  }
 }
 
 }  // namespace
@@ -141,6 +157,7 @@ Result<ManifestList> ListManifests(ClusterClient& client, const std::string& own
   std::ranges::sort(list.manifests, {}, [](const FileInfo& file) {
     return std::tie(file.restore_version, file.revision, file.manifest_id);
   });
+  InheritVersionLinks(list.manifests);
   return list;
 }
 
@@ -149,6 +166,16 @@ Result<std::vector<FileInfo>> ListAllManifests(ClusterClient& client, const std:
   SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client, owner_id, file_id));
   if (!list.is_complete) return MakeUnreachableFileError();
   return std::move(list.manifests);
+}
+
+Result<bool> IsBlobDeleted(ClusterClient& client, const std::string& owner_id,
+                           const std::string& blob_id) {
+  const Result<RegistryRead> read = client.RunCall<RegistryRead>(
+      ReadRegistryCall{.key_prefix = kRestoreKeyPrefix,
+                       .requires_lease = false,
+                       .context_tags = {FormatBlobTag({owner_id, blob_id})}});
+  if (!read && read.error().code != ErrorCode::kNotFound) return std::unexpected(read.error());
+  return !read.has_value();
 }
 
 std::unexpected<Error> MakeUnknownFileError() {

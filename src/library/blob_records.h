@@ -44,6 +44,10 @@ Result<ManifestList> ListManifests(ClusterClient& client, const std::string& own
 Result<std::vector<FileInfo>> ListAllManifests(ClusterClient& client, const std::string& owner_id,
                                                const std::string& file_id);
 
+// True if this node's catalog has the blob's marker.
+Result<bool> IsBlobDeleted(ClusterClient& client, const std::string& owner_id,
+                           const std::string& blob_id);
+
 inline const std::string& GetFirstVersionId(const FileInfo& file) {
   return file.first_version_id.empty() ? file.id : file.first_version_id;
 }

@@ -22,15 +22,15 @@ bool IsReloadFaster(size_t changed_file_count, size_t file_count) {
   return changed_file_count > 4 + file_count / 20;
 }
 
+// Maps the ID of each replaced blob to that of its successor.
+using BlobSuccessors = std::map<std::string_view, std::string_view>;
+
 Result<std::shared_ptr<const FileTable>> BuildTable(const RegistryReader& read_registry,
                                                     const std::string& owner_id,
-                                                    const FilesById& manifests) {
+                                                    const FilesById& manifests,
+                                                    const BlobSuccessors& successors) {
   const RegistryEntries deletions = read_registry(FormatOwnerDeletionPrefix(owner_id));
   const RegistryEntries damaged_blob_ids = read_registry(FormatDamagedFileKey(owner_id, ""));
-  std::map<std::string_view, std::string_view> successors;  // Blob IDs.
-  for (const auto& [id, file] : manifests) {
-    for (const std::string& blob_id : file->replaced_blob_ids) successors[blob_id] = file->blob_id;
-  }
   auto table = std::make_shared<FileTable>();
   for (const auto& [id, manifest] : manifests) {
     std::shared_ptr<const FileInfo> file = manifest;
@@ -124,9 +124,22 @@ Result<ReachableFiles> FileTables::ListChangedFiles(const std::string& owner_id,
       manifests[file->id] = file;
     }
   }
+  BlobSuccessors successors;
+  for (const auto& [id, file] : manifests) {
+    for (const std::string& blob_id : file->replaced_blob_ids) successors[blob_id] = file->blob_id;
+  }
+  for (const auto& [id, file] : manifests) {
+    const std::string& successor_id = file->successor_blob_id;
+    if (successor_id.empty() || successors.contains(file->blob_id)) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
+                              IsBlobDeleted(client_, owner_id, successor_id));
+    const std::scoped_lock lock(mutex_);
+    if (is_deleted || deleted_blob_ids_.contains(successor_id))
+      successors[file->blob_id] = successor_id;
+  }
   SEQSPLIT_ASSIGN_OR_RETURN(files.table,
                             client_.QueryRegistry([&](const RegistryReader& read_registry) {
-                              return BuildTable(read_registry, owner_id, manifests);
+                              return BuildTable(read_registry, owner_id, manifests, successors);
                             }));
   return files;
 }

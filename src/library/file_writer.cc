@@ -150,16 +150,21 @@ Result<bool> FileWriter::IsWriteLogged(const std::string& blob_id) {
   return HasLoggedWrite(logs.entries, blob_id);
 }
 
-Result<bool> FileWriter::IsWriteLogged(const std::set<std::string>& owner_ids,
-                                       const std::string& file_id) {
+Result<std::vector<FileInfo>> FileWriter::ListLoggedWrites(const std::set<std::string>& owner_ids,
+                                                           const std::string& file_id) {
+  std::vector<FileInfo> files;
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead logs,
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
   for (const auto& [key, value] : logs.entries) {
     for (const FileLogLine& line : ParseFileLog(value)) {
-      if (line.file_id == file_id && owner_ids.contains(line.owner_id)) return true;
+      if (line.file_id != file_id || !owner_ids.contains(line.owner_id)) continue;
+      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
+                                IsBlobDeleted(client_, line.owner_id, line.blob_id));
+      if (!is_deleted)
+        files.push_back({.id = file_id, .owner_id = line.owner_id, .blob_id = line.blob_id});
     }
   }
-  return false;
+  return files;
 }
 
 bool FileWriter::IsRunning(const std::string& change_id) {
@@ -188,6 +193,9 @@ Status FileWriter::FinishInterruptedWrites() {
 }
 
 Status FileWriter::FinishInterruptedWrite(const std::string& write_log_key, FileLogLine line) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
+                            IsBlobDeleted(client_, line.owner_id, line.blob_id));
+  if (is_deleted) return FinishWrite(write_log_key, line);
   SEQSPLIT_ASSIGN_OR_RETURN(const ManifestList list,
                             ListManifests(client_, line.owner_id, line.file_id));
   line.is_deletion = std::ranges::count(list.manifests, line.blob_id, &FileInfo::blob_id) == 0;

@@ -36,7 +36,11 @@ class FileWriter {
 
   // True if any node has logged a write of the blob, so that it can still be erased as unfinished.
   Result<bool> IsWriteLogged(const std::string& blob_id);
-  Result<bool> IsWriteLogged(const std::set<std::string>& owner_ids, const std::string& file_id);
+
+  // Returns the `id`, `owner_id` and `blob_id` of each logged write of `file_id` for one of
+  // `owner_ids`, unless its blob is deleted.
+  Result<std::vector<FileInfo>> ListLoggedWrites(const std::set<std::string>& owner_ids,
+                                                 const std::string& file_id);
 
   // Ends the logged writes of this node that no longer run, and those of removed nodes. It
   // announces a blob that has a manifest, and erases any other.

@@ -245,6 +245,7 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
                      kMaxOwnerFileCount);
   }
   file.blob_id = EncodeHex(GenerateRandomBytes(8));
+  file.successor_blob_id.clear();
   file.sha256 = EncodeHex(ComputeSha256(bytes));
   file.uploader_id = user.person_id;
   file.first_readable_rotation = user.first_readable_rotation;
@@ -304,6 +305,12 @@ Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
   return DeleteBlobs(user, owner_id, file_id, restore_version > 0 && IsMatterPrincipal(owner_id));
 }
 
+Status Library::DeleteLoggedWrite(const LibraryUser& user, const FileInfo& file) {
+  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
+  return writer_.DeleteFiles(user, file.owner_id, {file},
+                             BuildFileContextErasure(file.owner_id, file.id));
+}
+
 Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
                             const std::string& file_id, bool covers_earlier_clusters) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
@@ -316,7 +323,12 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
   });
   const bool is_found = !files.empty();
   RegistryChange change = BuildFileContextErasure(owner_id, file_id);
-  if (is_found && covers_earlier_clusters) {
+  // A merge can have added a second version of the file, which this deletion must not cover.
+  const auto is_other_version = [&](const auto& entry) {
+    return entry.first != file_id &&
+           GetFirstVersionId(*entry.second) == GetFirstVersionId(files.back());
+  };
+  if (is_found && covers_earlier_clusters && std::ranges::none_of(table->files, is_other_version)) {
     change.conversation_deletions.push_back({.principal = GetFileIdentityPrincipal(owner_id),
                                              .conversation = GetFirstVersionId(files.back())});
   }
@@ -355,7 +367,21 @@ Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id
   SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, {{.id = file_id}},
                                                BuildFileContextErasure(owner_id, file_id)));
   std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
-  return {};
+  return RecordSuccessor(user, owner_id, file_id);
+}
+
+// A node of release 0.3.0 deletes a file without the obsolete ones that it has replaced. So one
+// whose erasure is deferred gets a manifest that names its successor.
+Status Library::RecordSuccessor(const LibraryUser& user, const std::string& owner_id,
+                                const std::string& file_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
+  const auto obsolete = table->obsolete_files.find(file_id);
+  if (obsolete == table->obsolete_files.end()) return {};
+  FileInfo file = *obsolete->second.file;
+  file.successor_blob_id = obsolete->second.successor_blob_id;
+  ++file.revision;
+  const Status status = writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
+  return !status && status.error().code == ErrorCode::kNotFound ? Status() : status;
 }
 
 Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_id,

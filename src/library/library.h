@@ -53,7 +53,7 @@ class Library final : public LibraryReader {
                              const FileText& text);
 
   // The same for a copy of `source`. Fails with kNotFound if that has been deleted. A deletion that
-  // it misses sees it in IsFileBeingWritten, and later in its owner's table.
+  // it misses sees it in ListLoggedWrites, and later in its owner's table.
   Result<FileInfo> StoreCopy(const LibraryUser& user, const FileInfo& source, FileInfo copy,
                              std::string_view bytes, const FileText& text);
 
@@ -78,11 +78,14 @@ class Library final : public LibraryReader {
   // True if a write of `file` has not ended, so that it can still be erased as interrupted.
   Result<bool> IsBeingWritten(const FileInfo& file) { return writer_.IsWriteLogged(file.blob_id); }
 
-  // True if any node has not ended a write of `file_id` for one of `owner_ids`.
-  Result<bool> IsFileBeingWritten(const std::set<std::string>& owner_ids,
-                                  const std::string& file_id) {
-    return writer_.IsWriteLogged(owner_ids, file_id);
+  // As in FileWriter.
+  Result<std::vector<FileInfo>> ListLoggedWrites(const std::set<std::string>& owner_ids,
+                                                 const std::string& file_id) {
+    return writer_.ListLoggedWrites(owner_ids, file_id);
   }
+
+  // Erases the blob of a result of ListLoggedWrites, with the records that its writer still adds.
+  Status DeleteLoggedWrite(const LibraryUser& user, const FileInfo& file);
 
   // Erases one owner's copy, and the contexts that were cached from it. Fails with kNotFound.
   Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
@@ -117,6 +120,8 @@ class Library final : public LibraryReader {
                              const FileText& text, const FileInfo* source = nullptr);
   Status DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
                      const std::string& file_id, bool covers_earlier_clusters);
+  Status RecordSuccessor(const LibraryUser& user, const std::string& owner_id,
+                         const std::string& file_id);
   Status EraseObsoleteFiles(const std::string& owner_id);
   Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);
   void RunMaintenance(const std::stop_token& stop_token);

@@ -94,9 +94,10 @@ struct FileInfo {
   int64_t restore_version = 0;  // Of the cluster that wrote the manifest. It outranks `revision`.
   int64_t revision = 0;
   std::vector<std::string>
-      replaced_blob_ids;         // This file makes the owner's files with them obsolete.
-  std::string incarnation_id;    // Of an internal file; see object_deletions.h.
-  std::string first_version_id;  // Of the earliest file that this one has replaced, if any.
+      replaced_blob_ids;          // This file makes the owner's files with them obsolete.
+  std::string incarnation_id;     // Of an internal file; see object_deletions.h.
+  std::string first_version_id;   // Of the earliest file that this one has replaced, if any.
+  std::string successor_blob_id;  // The deletion of that blob leaves this file obsolete.
   int first_readable_rotation = 0;
   std::vector<std::string> byte_part_ids;
   std::vector<std::string> text_part_ids;

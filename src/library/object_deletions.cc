@@ -38,6 +38,15 @@ std::string DeriveIncarnationId(const RegistryEntries& deletions, const FileInfo
   }
 }
 
+std::string SelectNewIncarnationId(const RegistryEntries& deletions, const FileInfo& file) {
+  const std::string prefix = FormatObjectDeletionPrefix(file);
+  const int rotation = IsMatterPrincipal(file.owner_id) ? 0 : file.first_readable_rotation;
+  for (int deletion_count = 0;; ++deletion_count) {
+    std::string id = fmt::format("{}-{}-{}", file.restore_version, rotation, deletion_count);
+    if (FindExactValue(deletions, prefix + id).empty()) return id;
+  }
+}
+
 bool IsObjectDeleted(const RegistryEntries& deletions, const FileInfo& file) {
   return !deletions.empty() &&
          !FindExactValue(deletions, FormatObjectDeletionPrefix(file) + file.incarnation_id).empty();

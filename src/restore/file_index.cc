@@ -21,7 +21,8 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
   if (!file) return;
   const std::string owner_id = GetPrincipalOwner(metadata.principal());
   // A file's first manifest precedes its link to an earlier version.
-  if (blob.identity_key.empty() || !file->first_version_id.empty()) {
+  if (!IsInternalPurpose(file->purpose) &&
+      (blob.identity_key.empty() || !file->first_version_id.empty())) {
     blob.identity_key = FormatConversationKey(GetFileIdentityPrincipal(owner_id),
                                               HashConversation(GetFirstVersionId(*file)));
   }
@@ -42,6 +43,31 @@ void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries) {
     } else {
       blob.is_deleted = true;
     }
+  }
+}
+
+void FileIndex::AddHolder(const std::string& response_id, size_t input_index) {
+  const auto record = records_.find(response_id);
+  if (record != records_.end() && record->second.is_manifest)
+    record->second.blob->input_indices.insert(input_index);
+}
+
+void FileIndex::GroupVersions() {
+  for (auto& [key, blob] : blobs_) {
+    if (blob.is_deleted) continue;
+    IsReplaced(blob);  // It sets `identity_key`.
+    if (!blob.identity_key.empty()) versions_[blob.identity_key].add_blob_keys(key);
+  }
+}
+
+void FileIndex::MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index) {
+  const auto is_held = [&](const std::string& key) {
+    return blobs_.at(key).input_indices.contains(input_index);
+  };
+  for (const wire::CatalogEntry& entry : entries) {
+    const auto versions = versions_.find(entry.key());
+    if (versions != versions_.end() && std::ranges::any_of(versions->second.blob_keys(), is_held))
+      versions->second.set_is_kept(true);
   }
 }
 
@@ -104,8 +130,12 @@ FileIndex::RecordRole FileIndex::ClassifyRecord(const std::string& response_id) 
 
 void FileIndex::AddIdentityKeys(wire::MergeBatch& batch) const {
   const auto add_key = [&](const std::string& item_key, const Blob& blob) {
-    if (!blob.identity_key.empty())
-      (*batch.mutable_file_identity_keys())[item_key] = blob.identity_key;
+    if (blob.identity_key.empty()) return;
+    (*batch.mutable_file_identity_keys())[item_key] = blob.identity_key;
+    const auto versions = versions_.find(blob.identity_key);
+    if (versions == versions_.end() || batch.file_versions().contains(versions->first)) return;
+    if (versions->second.blob_keys_size() > 1 || versions->second.is_kept())
+      (*batch.mutable_file_versions())[versions->first] = versions->second;
   };
   for (const wire::RecordCopy& copy : batch.records()) {
     if (const auto record = records_.find(copy.metadata().response_id()); record != records_.end())

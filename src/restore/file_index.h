@@ -27,6 +27,14 @@ class FileIndex {
   void AddRecord(const wire::RecordCopy& record);
   void AddEntries(std::span<const wire::CatalogEntry> entries);
 
+  // Call it after AddRecord, for each input that has the record.
+  void AddHolder(const std::string& response_id, size_t input_index);
+
+  // Call these two after all calls of the above, in this order. The second takes each input's
+  // `entries`.
+  void GroupVersions();
+  void MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index);
+
   RecordRole ClassifyRecord(const std::string& response_id);
 
   // True if `entry` is the marker of a replaced blob, or of one record of a blob. A store of
@@ -36,7 +44,8 @@ class FileIndex {
   // True if the successors of the blob with `marker_key` lead to a whole or a deleted one.
   bool IsReplacementApplicable(const std::string& marker_key);
 
-  // Adds the identities of the batch's files and replacements to its `file_identity_keys`.
+  // Adds the identities of the batch's files and replacements to its `file_identity_keys` and
+  // `file_versions`.
   void AddIdentityKeys(wire::MergeBatch& batch) const;
 
   // Returns a description of the file if `response_id` is a manifest, and otherwise an empty
@@ -49,6 +58,7 @@ class FileIndex {
     std::string identity_key;  // Of a replaced blob, it becomes that of its successor.
     std::vector<std::string> part_ids;
     std::set<std::string> successor_keys;
+    std::set<size_t> input_indices;  // Of the inputs with a manifest.
     bool is_deleted = false;
     std::optional<bool> is_whole;  // These two are computed at their first use.
     std::optional<bool> is_replaced;
@@ -61,8 +71,9 @@ class FileIndex {
   bool IsWhole(Blob& blob) const;
   bool IsReplaced(Blob& blob);
 
-  std::map<std::string, Blob> blobs_;             // By the key of their marker.
-  std::map<std::string, IndexedRecord> records_;  // By response ID.
+  std::map<std::string, Blob> blobs_;                   // By the key of their marker.
+  std::map<std::string, IndexedRecord> records_;        // By response ID.
+  std::map<std::string, wire::FileVersions> versions_;  // By identity key.
 };
 
 }  // namespace seqsplit

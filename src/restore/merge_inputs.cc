@@ -160,10 +160,13 @@ Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options
     scans.pop_front();
   }
   for (std::future<Status>& scan : scans) SEQSPLIT_RETURN_IF_ERROR(scan.get());
+  for (const Input& input : result->inputs_) result->files_.AddEntries(input.description.entries);
+  result->files_.GroupVersions();
+  for (size_t index = 0; const Input& input : result->inputs_)
+    result->files_.MarkKeptFiles(input.description.entries, index++);
   std::ranges::stable_sort(result->inputs_, std::greater(), [](const Input& input) {
     return std::pair(input.restore_version, input.description.cluster_time_ms);
   });
-  for (const Input& input : result->inputs_) result->files_.AddEntries(input.description.entries);
   const auto has_catalog = [](const Input& input) { return !input.description.entries.empty(); };
   if (!result->records_.empty() || std::ranges::any_of(result->inputs_, has_catalog)) return result;
   return MakeError(ErrorCode::kNotFound,
@@ -194,10 +197,10 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
     MergeActivityTime(metadata, merged);
     record.metadata = merged.SerializeAsString();
     record.is_committed |= is_committed;
-    if (copy == nullptr || copy->tokens_size() <= record.token_count) return;
-    files_.AddRecord(*copy);
-    record.token_count = copy->tokens_size();
-    record.source = input.source.get();
+    if (copy == nullptr) return;
+    if (copy->tokens_size() > record.token_count) files_.AddRecord(*copy);
+    files_.AddHolder(metadata.response_id(), index);
+    record.token_count = std::max(record.token_count, copy->tokens_size());
   };
   SEQSPLIT_ASSIGN_OR_RETURN(input.description, input.source->ScanContents(index_record));
   input.restore_version = FindRestoreVersion(input.description.entries);
@@ -288,15 +291,16 @@ Status MergeInputs::WriteRecords(BatchWriter& writer) {
   size_t visited_count = 0;
   auto report_time = std::chrono::steady_clock::now() + kProgressInterval;
   for (const Input& input : inputs_) {
+    // Of equal copies, this selects that of the latest cluster, which a merge treats as its own.
     const auto is_selected = [&](const std::string& response_id, int token_count) {
       const auto record = records_.find(response_id);
-      return record != records_.end() && record->second.source == input.source.get() &&
+      return record != records_.end() && !record->second.is_visited &&
              record->second.token_count == token_count &&
              files_.ClassifyRecord(response_id) != FileIndex::RecordRole::kReplaced;
     };
     const auto write_record = [&](wire::RecordCopy copy) -> Status {
       IndexedRecord& record = records_.at(copy.metadata().response_id());
-      record.source = nullptr;
+      record.is_visited = true;
       wire::RecordMetadata merged;
       merged.ParseFromString(record.metadata);
       MergeKeyVote(merged, *copy.mutable_metadata());

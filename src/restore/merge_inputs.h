@@ -66,8 +66,8 @@ class MergeInputs {
 
   struct IndexedRecord {
     std::string metadata;  // Serialized, with the key votes and the activity time of all inputs.
-    const MergeSource* source = nullptr;  // Of the longest copy, until that is visited.
-    int token_count = -1;
+    int token_count = -1;  // Of the longest copy.
+    bool is_visited = false;
     bool is_committed = false;
   };
 

@@ -224,6 +224,7 @@ Result<RestoreSummary> WriteRestoredStore(MergeInputs& inputs, const NewCluster&
     const auto is_omitted = [](const wire::RecordMetadata&) { return true; };
     for (const std::string& id : RemovePartialFileRecords(is_omitted, batch))
       inputs.ReportOmittedRecord(id);
+    RemoveIdentitiesOfKeptFiles(std::mem_fn(&wire::FileVersions::is_kept), batch);
     return builder.ApplyBatch(std::move(batch));
   }));
   return builder.FinishStore(inputs, cluster);

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-#include "base/crypto.h"
 #include "base/json_structure.h"
 #include "library/object_deletions.h"
 
@@ -22,6 +20,9 @@ constexpr int kMaxStoredDepth = 32;
 constexpr int kMaxStoredValueCount = 2'000'000;
 // Set in a result that a merge of result files has taken from its original file.
 constexpr char kRestoreVersionField[] = "restore_version";
+// Set in a verdict that release 0.3.0 has merged into its file. It can be from any cluster up to
+// its restore version, so only the revision orders it among the results of those.
+constexpr char kUnknownOriginField[] = "has_unknown_origin";
 
 int64_t GetInteger(const json& object, const char* name) {
   constexpr int64_t kLimit = int64_t{1} << 52;
@@ -34,6 +35,10 @@ int64_t GetRevision(const FileInfo& file) {
   return GetInteger(json::parse(file.attributes_json), "revision");
 }
 
+// A restored cluster allocates the stored revisions after its backup again. Restore versions grow
+// with each millisecond, so this sum is not reused. It is not stored: release 0.3.0 reads 32 bits.
+int64_t GetPublicRevision(const FileInfo& file) { return file.restore_version + GetRevision(file); }
+
 auto GetDefinitionOrder(const FileInfo& file) {
   return std::tuple(file.restore_version, GetRevision(file), file.id);
 }
@@ -43,7 +48,11 @@ void MergeResult(const std::string& id, json result, ReviewResults& results) {
     return std::pair(GetInteger(value, kRestoreVersionField), GetInteger(value, "revision"));
   };
   json& current = results[id];
-  if (current.is_null() || get_order(result) > get_order(current)) current = std::move(result);
+  auto order = get_order(result);
+  const auto current_order = get_order(current);
+  if ((order.first > current_order.first ? result : current).contains(kUnknownOriginField))
+    order.first = current_order.first;
+  if (current.is_null() || order > current_order) current = std::move(result);
 }
 
 // Release 0.3.0 stored any upload with an internal purpose, so the next functions trust no file.
@@ -136,7 +145,7 @@ Result<StoredDefinition> ReviewStore::ReadDefinition(std::string_view purpose,
       json content = ParseStoredObject(*bytes);
       if (IsValidDefinition(content)) {
         content["id"] = id;
-        return StoredDefinition{std::move(content), GetRevision(*file)};
+        return StoredDefinition{std::move(content), GetPublicRevision(*file)};
       }
       LogInvalidFile(*file);
     }
@@ -165,16 +174,20 @@ Result<StoredDefinition> ReviewStore::WriteDefinition(
                        *expected_revision);
     }
     SEQSPLIT_ASSIGN_OR_RETURN(next.content, std::move(content));
-    next.revision = revision;
     FileInfo file{.owner_id = owner_id_, .name = id, .purpose = std::string(purpose)};
+    file.first_readable_rotation = user_.first_readable_rotation;
+    SEQSPLIT_ASSIGN_OR_RETURN(file.restore_version, library_.ReadRestoreVersion());
     for (const FileInfo& replaced : replaced_files) {
       file.replaced_blob_ids.push_back(replaced.blob_id);
-      next.revision = std::max(next.revision, GetRevision(replaced) + 1);
+      revision = std::max(revision, GetRevision(replaced) + 1);
     }
-    file.incarnation_id = replaced_files.empty() ? EncodeHex(GenerateRandomBytes(8))
+    SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead deletions,
+                              library_.GetClient().RunCall<RegistryRead>(
+                                  ReadRegistryCall{FormatObjectDeletionPrefix(file)}));
+    file.incarnation_id = replaced_files.empty() ? SelectNewIncarnationId(deletions.entries, file)
                                                  : replaced_files.front().incarnation_id;
-    file.attributes_json =
-        json{{"name", next.content.at("name")}, {"revision", next.revision}}.dump();
+    file.attributes_json = json{{"name", next.content.at("name")}, {"revision", revision}}.dump();
+    next.revision = GetPublicRevision(file);
     SEQSPLIT_RETURN_IF_ERROR(library_.StoreInternalFile(user_, file, next.content.dump()));
     return {};
   };
@@ -212,6 +225,10 @@ Status ReviewStore::MergeResultFile(const FileInfo& file, ReviewResults& results
     return {};
   }
   for (auto& [id, result] : object.get_ref<json::object_t&>()) {
+    // A new verdict has a file of its own.
+    if (object.size() > 1 && !result.contains(kRestoreVersionField) &&
+        result.value("type", "") == "verdict")
+      result[kUnknownOriginField] = true;
     if (!result.contains(kRestoreVersionField) ||
         GetInteger(result, kRestoreVersionField) > file.restore_version)
       result[kRestoreVersionField] = file.restore_version;
@@ -237,7 +254,10 @@ Result<ReviewResults> ReviewStore::ReadResults(const std::string& review_id) con
       merged_file_ids.insert(file.id);
     }
     if (!has_replaced_file) {
-      for (auto& [id, result] : results) result.erase(kRestoreVersionField);
+      for (auto& [id, result] : results) {
+        result.erase(kRestoreVersionField);
+        result.erase(kUnknownOriginField);
+      }
       return results;
     }
     std::this_thread::sleep_for(kReadRetryInterval);

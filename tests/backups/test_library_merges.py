@@ -117,3 +117,62 @@ def test_restore_refuses_a_directory_with_a_damaged_archive(cluster, tmp_path, c
         "seqsplit-Tue.backup"
         in run_refused_restore(tmp_path / "new", tmp_path / "share").splitlines()[-1]
     )
+
+
+def test_earlier_archive_removes_no_file_of_the_latest(start_cluster, tmp_path):
+    first = start_cluster(name="first", node_count=2)
+    editor = MatterEditor(LibraryUser(first, "Ana"))
+    draft_id = editor.upload_file("lease.txt", "Draft")
+    first.run_command("backup", "--output", tmp_path / "Mon.backup")
+    editor.upload_file("lease.txt", "Signed", draft_id)
+    first.run_command("backup", "--output", tmp_path / "Tue.backup")
+    stop_nodes(first)
+    second = restore_cluster(start_cluster, "second", tmp_path / "Mon.backup", editor.user)
+    duplicate_id = editor.upload_file("lease.txt", "Signed", draft_id)
+    second.run_command("merge", tmp_path / "Tue.backup")
+    editor.user.delete_file(editor.matter_id, duplicate_id)
+    (file,) = editor.list_files()
+    # The latest archive is larger, so the scan of the earlier one finds the file first.
+    editor.user.upload_file(None, bytes(8 << 20), purpose="seqsplit.data")
+    (tmp_path / "share").mkdir()
+    second.run_command("backup", "--output", tmp_path / "share/Wed.backup")
+    stop_nodes(second)
+    (tmp_path / "Tue.backup").rename(tmp_path / "share/Tue.backup")
+    restore_cluster(start_cluster, "third", tmp_path / "share", editor.user)
+    assert editor.user.list_file_ids(editor.matter_id) == {file["id"]}
+    assert editor.user.download_file(file["id"]) == b"Signed"
+
+
+def test_restored_cluster_reuses_no_revision(start_cluster, tmp_path):
+    old = start_cluster(name="old", node_count=2)
+    editor = MatterEditor(LibraryUser(old, "Ana"))
+    archived = editor.write_checklist("chk_1", "Archived")
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    lost = editor.write_checklist("chk_1", "After the backup")
+    stop_nodes(old)
+    restore_cluster(start_cluster, "new", tmp_path / "office.backup", editor.user)
+    query = "?expected_revision={revision}"
+    current = editor.write_checklist("chk_1", "Colleague's edit", query.format_map(archived))
+    editor.write_checklist("chk_1", "Outdated", query.format_map(lost), expected_status=409)
+    editor.write_checklist("chk_1", "Current", query.format_map(current))
+
+
+def test_deletion_of_a_surplus_version_spares_the_latest(start_cluster, tmp_path):
+    old = start_cluster(name="old", node_count=2)
+    editor = MatterEditor(LibraryUser(old, "Ana"))
+    first_id, second_id = (editor.upload_file("lease.txt", f"Version {n}") for n in (1, 2))
+    # The backup is between the two requests of a replacement, so it has both versions.
+    old.run_command("backup", "--output", tmp_path / "old.backup")
+    editor.request_json("DELETE", f"{editor.files_path}/{first_id}?replaced_by={second_id}")
+    latest_id = editor.upload_file("lease.txt", "Version 3", second_id)
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "old.backup", editor.user)
+    editor.user.delete_file(editor.matter_id, first_id)
+    new.run_command("backup", "--output", old.directory / "new.backup")
+    new.run_command("merge", *(node.data_dir for node in old.nodes))
+    assert editor.user.list_file_ids(editor.matter_id) == {latest_id}
+    assert editor.user.download_file(latest_id) == b"Version 3"
+    stop_nodes(new)
+    restore_cluster(start_cluster, "third", old.directory, editor.user)
+    assert editor.user.list_file_ids(editor.matter_id) == {latest_id}
+    assert editor.user.download_file(latest_id) == b"Version 3"

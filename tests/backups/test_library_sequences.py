@@ -154,6 +154,8 @@ def test_library_has_every_confirmed_change(start_cluster, tmp_path, seed):
     # A replacement is an upload and a deletion, and the inputs can have only the upload.
     restored_versions, old_values = model.list_versions(new.nodes[1]), model.get_values()
     assert dict(restored_versions).keys() == old_values.keys()
+    for key, count in collections.Counter(key for key, _ in restored_versions).items():
+        assert count <= (2 if key[0] == "synced" else 1), restored_versions
     for key, value in restored_versions:
         assert value in model.histories[key][backup_indices[key] :], key
 

@@ -103,3 +103,16 @@ def test_page_reports_an_edit_that_a_colleague_has_preceded(cluster, page, edito
     page.find(".start-review").click()
     page.wait_for_text(".review-notices", "nothing was saved")
     assert editor.list_names("reviews") == {"rev_1": "Third"}
+
+
+def test_file_that_was_replaced_twice_during_a_backup_hold_stays_deleted(cluster, editor, tmp_path):
+    draft_id = editor.user.upload_file(None, b"Draft")["id"]
+    cluster.run_command("backup", "--output", tmp_path / "office.backup")
+    successor_ids = []
+    for text in ("Signed", "Amended"):
+        editor.request_json("POST", editor.files_path, {"file_id": draft_id})
+        successor_ids.append(editor.upload_file("lease.txt", text, draft_id))
+    assert editor.user.list_file_ids(editor.matter_id) == set(successor_ids)
+    for file_id in successor_ids:
+        editor.user.delete_file(editor.matter_id, file_id)
+    assert editor.list_files() == []

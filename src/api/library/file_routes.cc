@@ -1,7 +1,6 @@
 // The routes under /v1/files. An ID names one of the caller's uploads, or a file of their matters.
 
 #include <charconv>
-#include <thread>
 
 #include "api/library/file_upload.h"
 #include "api/library/library_format.h"
@@ -37,7 +36,7 @@ ApiResult<HttpResponse> RetrieveFile(RequestContext& context, Library& library) 
 struct FileOwners {
   std::vector<std::string> editable_ids;
   std::vector<std::string> read_only_ids;
-  bool has_running_copy = false;  // To a matter that the user edits.
+  std::vector<FileInfo> unfinished_copies;  // To matters that the user edits.
 };
 
 Result<FileOwners> ListFileOwners(Library& library, const LibraryUser& user,
@@ -49,8 +48,8 @@ Result<FileOwners> ListFileOwners(Library& library, const LibraryUser& user,
   }
   FileOwners owners;
   // A copy that ends after this read is in the tables that follow.
-  SEQSPLIT_ASSIGN_OR_RETURN(owners.has_running_copy,
-                            library.IsFileBeingWritten(matter_ids, file_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(owners.unfinished_copies,
+                            library.ListLoggedWrites(matter_ids, file_id));
   for (const Matter& matter : matters) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter.id));
     if (!table->files.contains(file_id)) continue;
@@ -66,7 +65,6 @@ Result<FileOwners> ListFileOwners(Library& library, const LibraryUser& user,
 // made.
 ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
   constexpr std::chrono::seconds kCopyTimeout(20);
-  constexpr std::chrono::milliseconds kCopyPollInterval(50);
   const LibraryUser user = GetLibraryUser(context);
   bool has_deleted = false;
   FileOwners owners;
@@ -78,13 +76,16 @@ ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
         return std::unexpected(status.error());
       has_deleted |= status.has_value();
     }
-    if (owners.editable_ids.empty() && !owners.has_running_copy) break;
+    for (const FileInfo& copy : owners.unfinished_copies) {
+      SEQSPLIT_RETURN_IF_ERROR(library.DeleteLoggedWrite(user, copy));
+      has_deleted = true;
+    }
+    if (owners.editable_ids.empty() && owners.unfinished_copies.empty()) break;
     if (!deadline) deadline = std::chrono::steady_clock::now() + kCopyTimeout;
     if (std::chrono::steady_clock::now() >= *deadline) {
       return MakeError(ErrorCode::kUnavailable,
                        "The file is still being copied to a matter. Repeat the deletion.");
     }
-    if (owners.editable_ids.empty()) std::this_thread::sleep_for(kCopyPollInterval);
   }
   if (!has_deleted && owners.read_only_ids.empty()) {
     // The cause can be an unconfirmed deletion, so the error has to be confirmed as a change is.

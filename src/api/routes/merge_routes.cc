@@ -52,6 +52,31 @@ Result<std::vector<std::string>> RemoveRecordsOfAbsentFiles(Library& library,
   return RemovePartialFileRecords(is_absent, batch);
 }
 
+// Returns true if `batch` has changed.
+Result<bool> RemoveIdentitiesOfListedFiles(Library& library, wire::MergeBatch& batch) {
+  std::set<std::string> owner_ids;
+  for (const auto& [identity_key, versions] : batch.file_versions()) {
+    for (const std::string& key : versions.blob_keys()) {
+      const auto conversation = ParseConversationKey(key);
+      if (conversation && IsMatterPrincipal(conversation->first))
+        owner_ids.insert(GetPrincipalOwner(conversation->first));
+    }
+  }
+  std::set<std::string> listed_keys;
+  for (const std::string& owner_id : owner_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
+    for (const auto& [id, file] : table->files) {
+      listed_keys.insert(
+          FormatConversationKey(GetBlobPrincipal(owner_id), HashConversation(file->blob_id)));
+    }
+  }
+  const auto is_listed = [&](const wire::FileVersions& versions) {
+    return std::ranges::any_of(versions.blob_keys(),
+                               [&](const std::string& key) { return listed_keys.contains(key); });
+  };
+  return RemoveIdentitiesOfKeptFiles(is_listed, batch);
+}
+
 RouteResult MergeBatch(RequestContext& context) {
   const auto request = std::make_shared<MergeRequest>();
   request->build_entries = BuildMergedEntries;
@@ -71,8 +96,22 @@ RouteResult MergeBatch(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<std::string> omitted_ids,
                                co_await RunOnLibrary(context, remove_records));
   const ClientCall call = MergeCall{request};
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const BatchMerged merged,
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(BatchMerged merged,
                                co_await CallCluster<BatchMerged>(context.services.cluster, call));
+  // Each batch makes the next list read all files, so only one that can have omitted some needs it.
+  if (!batch.file_versions().empty() && (merged.erased_count > 0 || !batch.entries().empty())) {
+    const auto remove_identities = [&](Library& library) {
+      return RemoveIdentitiesOfListedFiles(library, batch);
+    };
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const bool has_changed,
+                                 co_await RunOnLibrary(context, remove_identities));
+    if (has_changed) {
+      const auto written_count = merged.written_count;
+      SEQSPLIT_ASSIGN_OR_CO_RETURN(
+          merged, co_await CallCluster<BatchMerged>(context.services.cluster, call));
+      merged.written_count += written_count;
+    }
+  }
   const Status announcement = co_await RunOnLibrary(context, std::mem_fn(&Library::AnnounceMerge));
   if (!announcement) co_return std::unexpected(announcement.error());
   nlohmann::json reply;

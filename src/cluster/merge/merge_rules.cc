@@ -153,6 +153,18 @@ std::vector<std::string> RemovePartialFileRecords(
   return removed_ids;
 }
 
+bool RemoveIdentitiesOfKeptFiles(const std::function<bool(const wire::FileVersions&)>& is_kept,
+                                 wire::MergeBatch& batch) {
+  std::set<std::string> kept_keys;
+  for (const auto& [key, versions] : batch.file_versions()) {
+    if (is_kept(versions)) kept_keys.insert(key);
+  }
+  auto& keys = *batch.mutable_file_identity_keys();
+  for (auto item = keys.begin(); item != keys.end();)
+    item = kept_keys.contains(item->second) ? keys.erase(item) : std::next(item);
+  return !kept_keys.empty();
+}
+
 bool TruncateToFinalLength(const wire::CatalogEntry& marker, wire::RecordCopy& record) {
   const int token_count = record.tokens_size();
   const int final_length = ParseFinalLength(marker).value_or(token_count);

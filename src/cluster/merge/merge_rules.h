@@ -46,6 +46,11 @@ Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBa
 std::vector<std::string> RemovePartialFileRecords(
     const std::function<bool(const wire::RecordMetadata&)>& is_omitted, wire::MergeBatch& batch);
 
+// A cluster that has kept a version of a file has deleted only a surplus one. This removes the
+// files that `is_kept` accepts from `file_identity_keys`, and returns true if there were any.
+bool RemoveIdentitiesOfKeptFiles(const std::function<bool(const wire::FileVersions&)>& is_kept,
+                                 wire::MergeBatch& batch);
+
 // Removes the tokens beyond the final length of a cancellation marker. Returns true if there were
 // any.
 bool TruncateToFinalLength(const wire::CatalogEntry& marker, wire::RecordCopy& record);

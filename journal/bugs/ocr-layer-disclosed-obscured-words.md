@@ -31,4 +31,16 @@ Omitting each printed word that Tesseract cannot read would find the Latin mosai
 
 **Cost.** Those 66 pages took 83 s of CPU time instead of 41 s, one run each on a loaded host.
 
-**Tests.** The last three tests of `tests/documents/test_documents_pdf_scans.py`.
+**Tests.** `test_obscured_word_of_another_script_is_omitted` and the two tests after it, in `tests/documents/test_documents_pdf_scans.py`.
+
+## The fix omitted white text on a dark band
+
+**Found by** the clients tester, before the release.
+
+**Symptom.** Words of a white heading on a black or gray band became `[illegible]` in an unaltered scan. 0.3.0 keeps them.
+
+**Cause.** The tests for a gray area and for a pattern assumed dark ink on light paper, so they measured the band as ink.
+
+**Fix.** Both tests use the negative of a word if most of that negative has the strokes of letters. Inverting every dark area was rejected: a black cover would then look like blank paper.
+
+**Tests.** `test_heading_on_a_band_is_kept` and `test_blurred_heading_on_a_dark_band_is_omitted`.

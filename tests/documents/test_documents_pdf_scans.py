@@ -190,3 +190,32 @@ def test_greek_fax_with_many_erased_words_keeps_only_an_aligned_layer(layer_offs
     text = read_searchable_scan(convert_to_fax(scan_first_page(draw_pdf(draw_page))), draw_page)
     assert "Νίκος" not in text
     assert text.count(line) == 12 * keeps_layer
+
+
+def draw_clauses_and_heading(canvas, mode=0, heading="", band_gray=0, heading_gray=1):
+    draw_clauses_and_word(canvas, mode)
+    if mode == 0:
+        canvas.setFillGray(band_gray)
+        canvas.rect(66, 494, 400, 20, fill=1, stroke=0)
+    canvas.setFillGray(heading_gray)
+    canvas.setFont("DejaVu", 12)
+    canvas.drawString(72, 500, heading, mode=mode)
+
+
+@pytest.mark.parametrize(("band_gray", "heading_gray"), [(0, 1), (0.25, 1), (0.5, 1), (0.85, 0)])
+@pytest.mark.parametrize(
+    "heading", ["Amounts overdue and payable immediately", "Суммы к немедленной оплате"]
+)
+def test_heading_on_a_band_is_kept(heading, band_gray, heading_gray):
+    pdf = draw_pdf(
+        lambda canvas: draw_clauses_and_heading(canvas, 0, heading, band_gray, heading_gray)
+    )
+    text = read_searchable_scan(scan_first_page(pdf), draw_clauses_and_heading, heading=heading)
+    assert text == " ".join([*CLAUSE * 5, heading])
+
+
+@pytest.mark.parametrize("heading", ["Smith", "Иван"])
+def test_blurred_heading_on_a_dark_band_is_omitted(heading):
+    scan = scan_first_page(draw_pdf(lambda canvas: draw_clauses_and_heading(canvas, 0, heading)))
+    blur_area(scan, (68, 842 - 512, 120, 842 - 496), radius=7)
+    assert heading not in read_searchable_scan(scan, draw_clauses_and_heading, heading=heading)

@@ -181,6 +181,26 @@ int MeasureWordContrast(std::span<const SampleColumn> columns) {
   return HasBlurredCharacter(columns, contrast) ? 0 : contrast;
 }
 
+// Returns the negative of `columns` if most of it has the strokes of letters, as light text on a
+// dark background does, and otherwise `columns`. Print has `page_contrast`.
+std::vector<SampleColumn> NormalizePolarity(std::vector<SampleColumn> columns,
+                                            double page_contrast) {
+  constexpr double kMinNegativeContrast = 0.25;
+  std::vector<SampleColumn> negative = columns;
+  for (SampleColumn& column : negative)
+    for (int& value : column) value = 255 - value;
+  const size_t width = std::min<size_t>(kWindowWidth, negative.size());
+  int window_count = 0, stroke_window_count = 0;
+  for (size_t offset = 0; width > 0 && offset + width <= negative.size();
+       offset += kWindowWidth / 3) {
+    ++window_count;
+    stroke_window_count += MeasureStrokeContrast(std::span(negative).subspan(offset, width)) >
+                           kMinNegativeContrast * page_contrast;
+  }
+  if (2 * stroke_window_count > window_count) return negative;
+  return columns;
+}
+
 struct WordMeasurements {
   double stroke_contrast = 0;
   double mean_darkness = 0;  // Relative to the lightest sample.
@@ -237,7 +257,8 @@ std::vector<WordAppearance> ClassifyWordPixels(Pix* page_image,
       appearances[index] = kPrinted;
       continue;
     }
-    const std::vector<SampleColumn> columns = SampleWord(page_image, words[index]);
+    const std::vector<SampleColumn> columns =
+        NormalizePolarity(SampleWord(page_image, words[index]), page_contrast);
     if ((word.has_soft_edges && word.max_edge < kMaxBlurredRelativeEdge * page_edge) ||
         HasGrayArea(columns, page_contrast)) {
       appearances[index] = kBlurred;

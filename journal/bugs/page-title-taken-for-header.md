@@ -13,3 +13,17 @@
 **Cost.** A large running header costs its tokens on each page of a file in which no sentence crosses a page break.
 
 **Test.** `test_title_that_starts_each_page_stays_on_each`.
+
+## The fix kept a large running header on each page
+
+**Found by** the clients tester, before the release.
+
+**Symptom.** `compare` listed an 11 pt "CONFIDENTIAL DRAFT" above 10 pt text as inserted and deleted, in two PDFs that differ only in their page breaks. 0.3.0 lists nothing.
+
+**Cause.** A larger size sufficed for a title. So did pages that all start with "The". A table at the end of a page counted only with its bottom edge, so that a full page could seem to end early.
+
+**Fix.** On full pages, a larger line is a title only if the pages repeat most of their lines, as copies of a form do. A shared first word counts only if it starts no other line. A table counts with its whole height.
+
+**Cost,** which replaces the one above. The title of full pages with different texts is a header, as in 0.3.0. A header of the text's size or more stays on each page if every page ends early.
+
+**Test.** `test_running_header_of_full_pages_is_no_change`.

@@ -18,6 +18,23 @@ Of 94 public and sample files, 9 changed: three copies of one report now have th
 - A single pair of rules took a left-aligned heading between two centred ones for a label. An adjacent band must have columns too.
 - The first test gave its value column too little width, and failed on wrapped values that were in the right rows.
 
-**Limits.** A scan without rules has neither kind of evidence. A capitalised label of several lines, on the baselines of short values, has the drawing of several rows.
+**Limits.** A scan without rules has neither kind of evidence. Without rules, a capitalised label of several lines on the baselines of values has the drawing of several rows.
 
 **Tests.** `tests/documents/test_documents_pdf_rows.py`.
+
+## The fix moved labels up to a column heading
+
+**Found by** the clients tester, before the release.
+
+**Symptom.** A signature block read `Name: | For and on behalf of Acme Ltd` and `Title: | Jane Roe`, which 0.3.0 reads right. In a ruled table, a label of two lines still followed its first value.
+
+**Cause.** Labels counted as separate rows only below a heading of up to three words, if each had a value and the last was capitalised. The same test applied between rules.
+
+**Fix.** Lines on the baselines of values are separate rows, whatever the heading. They are one label if each wraps, for lack of width, before a lower-case word, or if a label of their ruled table has the same alignment and has moved. At the bottom, two labels of the page must have moved. Lines that end with colons never are.
+A single label on the last value's baseline moves only after another row, or next to another such label.
+
+**Result.** Generated Word tables, exported by LibreOffice, with a seed that was not used for the rules. Of 80 with labels below a heading, 0.3.0 reads 67 as printed, the first fix 10, and this one 60; in the other 7, a single label moved up to its heading. Of 120 with labels at the middle or bottom of their rows, they read 29, 119 and 103 right.
+
+**Failed attempt.** The first draft merged two labels of which one had no value, took the second word of the previous label for a value, and let one label below a heading show a table's alignment. Generated tables showed all three. Requiring two such labels between rules failed `test_values_follow_a_label_of_one_or_two_lines`, whose first row has no rule above it.
+
+**Cost.** Without rules, a wrapped label in capitals on the baselines of values reads as in 0.3.0. So does a label at the bottom of a table's first row, unless the next row has one too. A single label below a heading in a later row has the drawing of a label at the bottom of its row, so the heading becomes its first value.

@@ -1,6 +1,9 @@
 """Each value of a PDF's table follows its own label, and each page keeps its own title."""
 
+import functools
+import io
 import itertools
+import json
 
 import pytest
 from document_support import (
@@ -12,6 +15,8 @@ from document_support import (
     export_with_libreoffice,
     scan_first_page,
 )
+from local_cluster import run_seqsplit
+from reportlab.platypus import SimpleDocTemplate, Table
 
 from documents.test_documents_pdf_drawing import draw_lines, read_words
 
@@ -87,6 +92,85 @@ def test_labels_that_are_drawn_as_a_column_stay_below_the_heading():
     assert "| Roof | Landlord | | Windows | Tenant |" in read_words(paint)
 
 
+def assert_printed_pairs(text, labels, values):
+    lines = [" ".join(line.replace("|", " ").split()) for line in text.splitlines()]
+    for label, value in zip(labels, values, strict=True):
+        assert not value or f"{label} {value}" in lines, text
+
+
+@pytest.mark.parametrize("has_rules", [False, True])
+@pytest.mark.parametrize(
+    ("heading", "labels", "values"),
+    [
+        ("Amount due per calendar month", ["Rent", "Service", "Tax"], ["$700", "$80", "$25"]),
+        ("2025", ["Rent", "Service", "of which insurance"], ["$700", "$80", "$25"]),
+        ("2025", ["Service", "of which insurance"], ["$80", "$25"]),
+        ("2025", ["Costs", "Rent", "Service"], ["", "$700", "$80"]),
+        ("2025", ["Costs", "Rent"], ["", "$700"]),
+        ("For Acme Ltd", ["By:", "Name:"], ["", "Jane Roe"]),
+        ("Per month", ["Rent"], ["$700"]),
+    ],
+)
+def test_labels_below_a_column_heading_stay_beside_their_values(heading, labels, values, has_rules):
+    def paint(canvas):
+        canvas.drawString(72, 760, "Statement of account")
+        for x, lines in [(72, ["", *labels]), (300, [heading, *values])]:
+            for index, line in enumerate(lines):
+                canvas.drawString(x, 700 - 14 * index, line)
+        bottom = 694 - 14 * len(labels)
+        canvas.drawString(72, bottom - 14, "Total")
+        canvas.drawString(300, bottom - 14, "$805")
+        for y in [714, bottom, bottom - 20] * has_rules:
+            canvas.line(60, y, 500, y)
+
+    assert_printed_pairs(convert(draw_pdf(paint))["text"], labels, values)
+
+
+def test_signature_blocks_of_libreoffice_keep_their_lines(tmp_path):
+    labels = ["Name:", "Title:", "Date:"]
+    blocks = [["Jane Roe", "Director", "1 May 2026"], ["John Doe", "Partner", "2 May 2026"]]
+
+    def build_row(values):
+        cells = [["", *labels], ["For and on behalf of the party", *values]]
+        return "".join(f"<w:tc>{''.join(map(build_paragraph, lines))}</w:tc>" for lines in cells)
+
+    table = (
+        '<w:tbl><w:tblPr><w:tblLayout w:type="fixed"/></w:tblPr><w:tblGrid><w:gridCol w:w="3000"/>'
+        '<w:gridCol w:w="4500"/></w:tblGrid>'
+        + "".join(f"<w:tr>{build_row(values)}</w:tr>" for values in blocks)
+        + "</w:tbl>"
+    )
+    path = tmp_path / "signature.docx"
+    path.write_bytes(build_docx(build_paragraph("Signatures") + table))
+    text = convert(export_with_libreoffice([path], "pdf")[0])["text"]
+    for values in blocks:
+        assert_printed_pairs(text, labels, values)
+
+
+@pytest.mark.parametrize("alignment", ["MIDDLE", "BOTTOM"])
+@pytest.mark.parametrize(
+    ("label", "has_rules"),
+    [("Liability Cap", True), ("Liability\nCap", True), ("Liability for all\nclaims", False)],
+)
+def test_values_follow_a_label_of_one_or_two_lines(label, has_rules, alignment):
+    rows = [ROWS[0], ROWS[3], (label, ROWS[2][1])]
+    style = [("VALIGN", (0, 0), (-1, -1), alignment)]
+    style += [("LINEBELOW", (0, 0), (-1, -1), 0.5, "black")] * has_rules
+    cells = [[text, "\n".join(values)] for text, values in rows]
+    output = io.BytesIO()
+    SimpleDocTemplate(output).build([Table(cells, style=style, colWidths=[100, 200])])
+    text = convert(output.getvalue())["text"]
+    assert_row_order(text, [(text.split()[0], values) for text, values in rows])
+
+
+def test_values_follow_a_short_label_at_the_bottom_of_the_last_row():
+    rows = [("Notice period", ["90 days"]), ROWS[2]]
+    cells = [[label, "\n".join(values)] for label, values in rows]
+    output = io.BytesIO()
+    SimpleDocTemplate(output).build([Table(cells, colWidths=[100, 200])])
+    assert_row_order(convert(output.getvalue())["text"], rows)
+
+
 def read_notes(title_size, first_lines, line_count):
     def paint(canvas):
         first_line = first_lines[canvas.getPageNumber() - 1]
@@ -119,3 +203,21 @@ def test_line_that_is_small_or_interrupts_a_sentence_is_a_header(title_size, sec
     text = read_notes(title_size, ["Ann shall pay.", second_line], 5)
     assert text.startswith("[header: PROMISSORY NOTE]")
     assert text.count("PROMISSORY") == 1
+
+
+@pytest.mark.parametrize("header_size", [9, 10, 11, 16])
+def test_running_header_of_full_pages_is_no_change(tmp_path, header_size):
+    lines = [f"The Tenant shall keep part {index} in good repair." for index in range(180)]
+
+    def paint(page_lines, canvas):
+        canvas.setFont("Helvetica-Bold", header_size)
+        canvas.drawString(72, 805, "CONFIDENTIAL DRAFT")
+        canvas.setFont("Helvetica", 10)
+        for index, line in enumerate(page_lines):
+            canvas.drawString(72, 760 - 15 * index, line)
+
+    paths = [tmp_path / "old.pdf", tmp_path / "new.pdf"]
+    for path, line_count in zip(paths, [45, 43], strict=True):
+        pages = [lines[index : index + line_count] for index in range(0, len(lines), line_count)]
+        path.write_bytes(draw_pdf(*[functools.partial(paint, page) for page in pages]))
+    assert json.loads(run_seqsplit("compare", "--json", *paths).stdout)["changes"] == []

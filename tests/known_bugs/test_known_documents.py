@@ -207,3 +207,16 @@ def test_value_above_its_label_in_a_scan_without_rules_follows_it():
 
     text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
     check_known_issue(text.index("Notice") < text.index("First value of notice"), text)
+
+
+@mark_known_issue("a label of two capitalized lines has the drawing of two rows below a heading")
+def test_value_above_a_label_of_two_lines_in_a_pdf_without_rules_follows_it():
+    def paint(canvas):
+        cells = [(72, 700, ["Term"]), (170, 700, ["24 months"]), (72, 666, ["Liability", "Cap"])]
+        cells.append((170, 680, ["$250,000", "$1,000,000", "$2,000,000", "$3,000,000"]))
+        for x, top, lines in cells:
+            for index, line in enumerate(lines):
+                canvas.drawString(x, top - 14 * index, line)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text.index("Liability") < text.index("$250,000"), text)

@@ -148,20 +148,31 @@ bool CanBeBodyText(const std::vector<std::vector<MarginRow>>& pages, const Margi
 bool EndsEarly(const std::vector<TextRow>& rows, const Rectangle& page) {
   constexpr double kMinEmptyShare = 0.3;
   return std::ranges::none_of(rows, [&](const TextRow& row) {
-    const double share = (page.bottom - row[0].box.bottom) / page.GetHeight();
-    return share > kMarginShare && share < kMinEmptyShare;
+    const Rectangle box = GetBounds(row);  // A table is one row.
+    return page.bottom - box.top > kMarginShare * page.GetHeight() &&
+           page.bottom - box.bottom < kMinEmptyShare * page.GetHeight();
   });
 }
 
+// Returns whether most rows of `body` equal the row of `other` at the same index, as in two copies
+// of a form.
+bool HasSameRows(std::span<const TextRow> body, std::span<const TextRow> other) {
+  size_t equal_count = 0;
+  for (size_t index = 0; index < std::min(body.size(), other.size()); ++index)
+    equal_count += std::ranges::equal(body[index], other[index], {}, &Word::text, &Word::text);
+  return 2 * equal_count > body.size();
+}
+
 // Returns whether the top row `row` can be the title of each page that has it, as in a file of
-// several notes. A title interrupts no sentence. It is larger than the text, or of its size on
-// pages that start with the same word or follow a page that ends early.
+// several notes. A title interrupts no sentence and is at least as large as the text. Its pages
+// follow a page that ends early, or start with one word that starts no other line, or are copies of
+// a form with a larger title.
 bool CanBeTitle(std::span<PageContent* const> pages,
                 const std::vector<std::vector<TextRow>>& rows_by_page,
                 const std::vector<std::vector<MarginRow>>& margins, const MarginRow& row) {
   constexpr double kSizeTolerance = 0.03;
-  bool is_larger = true, follows_early_end = true;
-  std::set<std::string> first_words;
+  bool is_form_title = true, follows_early_end = true, starts_alike = true;
+  std::span<const TextRow> previous_body;
   for (int index = 0; index < std::ssize(margins); ++index) {
     const std::vector<MarginRow>& margin = margins[index];
     const auto copy = std::ranges::find(margin, row.text, &MarginRow::text);
@@ -176,12 +187,19 @@ bool CanBeTitle(std::span<PageContent* const> pages,
     if (copy->full_text != row.full_text || size_ratio < 1 - kSizeTolerance ||
         (index > 0 && StartsInLowerCase(body[0])))
       return false;
-    is_larger &= size_ratio > 1 + kSizeTolerance;
     follows_early_end &=
         index == 0 || EndsEarly(rows_by_page[index - 1], pages[index - 1]->page_box);
-    first_words.insert(body[0][0].text);
+    const std::string& first_word = body[0][0].text;
+    starts_alike &= std::ranges::none_of(
+        body.subspan(1), [&](const TextRow& other) { return other[0].text == first_word; });
+    is_form_title &= size_ratio > 1 + kSizeTolerance;
+    if (!previous_body.empty()) {
+      starts_alike &= previous_body[0][0].text == first_word;
+      is_form_title &= HasSameRows(body, previous_body);
+    }
+    previous_body = body;
   }
-  return is_larger || follows_early_end || first_words.size() == 1;
+  return follows_early_end || starts_alike || is_form_title;
 }
 
 // Returns a header or footer without "Page 3 of 9", or an empty string if it is only a number.

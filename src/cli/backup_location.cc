@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <optional>
 
 #include "base/mounted_file_system.h"
 #include "node/host/machine_id.h"
@@ -13,6 +14,8 @@ namespace seqsplit {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int kMaxSymlinkDepth = 8;
 
 bool ContainsDirectory(const fs::path& parent, const fs::path& directory) {
   return parent.is_absolute() && std::ranges::mismatch(parent, directory).in1 == parent.end();
@@ -37,11 +40,34 @@ fs::path ResolvePath(const fs::path& path) {
   return resolved.has_filename() ? resolved : resolved.parent_path();
 }
 
+// Resolves the symbolic links of the absolute `path`. Returns nothing if it leads to or through
+// one of `excluded_mount_points`, which are never accessed.
+std::optional<fs::path> ResolvePathOutsideMounts(const fs::path& path,
+                                                 const std::set<std::string>& excluded_mount_points,
+                                                 int symlink_depth = 0) {
+  if (symlink_depth > kMaxSymlinkDepth) return std::nullopt;
+  fs::path resolved;
+  for (const fs::path& component : path) {
+    if (component.empty() || component == ".") continue;
+    resolved = component == ".." ? resolved.parent_path() : resolved / component;
+    if (excluded_mount_points.contains(resolved)) return std::nullopt;
+    std::error_code error;
+    const fs::path link_target = fs::read_symlink(resolved, error);
+    if (error) continue;
+    const std::optional<fs::path> resolved_target = ResolvePathOutsideMounts(
+        resolved.parent_path() / link_target, excluded_mount_points, symlink_depth + 1);
+    if (!resolved_target) return std::nullopt;
+    resolved = *resolved_target;
+  }
+  return resolved;
+}
+
 }  // namespace
 
 Result<BackupLocation> BackupLocation::Open(const fs::path& archive_path,
                                             BackupMountPoints mount_points, bool allows_unmounted) {
-  const fs::path directory = ResolvePath(fs::absolute(archive_path).parent_path());
+  const fs::path unresolved_directory = fs::absolute(archive_path).parent_path();
+  const fs::path directory = ResolvePath(unresolved_directory);
   const auto contains_archive = [&](const std::string& mount_point) {
     return ContainsDirectory(mount_point, directory);
   };
@@ -49,13 +75,21 @@ Result<BackupLocation> BackupLocation::Open(const fs::path& archive_path,
   BackupLocation location;
   location.file_system_id_ = IdentifyMountedFileSystem(directory / ".");
   std::string actual_mount_point = "/";
+  // An access to one of these blocks while its server is unresponsive.
+  std::set<std::string> unrelated_mount_points;
   for (const std::string& mount_point : ReadMountPoints("/proc/self/mounts")) {
-    if (contains_archive(mount_point)) actual_mount_point = mount_point;  // The longest is last.
+    if (contains_archive(mount_point)) {
+      actual_mount_point = mount_point;  // The longest is last.
+    } else if (!ContainsDirectory(mount_point, unresolved_directory)) {
+      unrelated_mount_points.insert(mount_point);
+    }
   }
   std::set<std::string>& own_mount_points = mount_points[ReadMachineId()];
   std::set<std::string> expected_mount_points = own_mount_points;
   for (const std::string& mount_point : ReadMountPoints("/etc/fstab")) {
-    if (mount_point.starts_with('/')) expected_mount_points.insert(ResolvePath(mount_point));
+    if (!mount_point.starts_with('/')) continue;
+    if (const auto resolved = ResolvePathOutsideMounts(mount_point, unrelated_mount_points))
+      expected_mount_points.insert(*resolved);
   }
   for (const std::string& mount_point : expected_mount_points) {
     if (allows_unmounted || !contains_archive(mount_point) ||

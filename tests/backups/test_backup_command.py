@@ -201,3 +201,32 @@ def test_first_backup_fails_if_a_mount_of_fstab_is_absent(cluster, tmp_path):
     result = run_backups_in_mount_namespace(cluster, tmp_path, script)
     assert result.stdout.splitlines() == ["status 1", "status 0"], result.stderr
     assert "/etc/fstab lists" in result.stderr
+
+
+def test_first_backup_fails_if_fstab_names_an_absent_mount_by_a_symlink(cluster, tmp_path):
+    (tmp_path / "link").symlink_to("office nas")
+    (tmp_path / "loop").symlink_to("loop")
+    entries = [f"nas:/{name} {tmp_path / name} nfs nofail 0 0\n" for name in ("link", "loop")]
+    (tmp_path / "fstab").write_text("".join(entries))
+    script = """mount --bind "$NAS/../fstab" /etc/fstab; backup; mount_nas; backup"""
+    result = run_backups_in_mount_namespace(cluster, tmp_path, script)
+    assert result.stdout.splitlines() == ["status 1", "status 0"], result.stderr
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="it mounts FUSE")
+def test_backup_accesses_no_unrelated_mount_of_fstab(cluster, tmp_path):
+    (tmp_path / "scans").mkdir()
+    (tmp_path / "link").symlink_to("scans")
+    names = ("scans", "scans/nested", "link")
+    entries = [f"scanner:/{name} {tmp_path / name} nfs defaults 0 0\n" for name in names]
+    (tmp_path / "fstab").write_text("".join(entries))
+    # A FUSE mount without a server blocks every access, like a hard NFS mount whose server is off.
+    script = """
+        set -e
+        exec 9<>/dev/fuse
+        mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 scans "$NAS/../scans"
+        mount --bind "$NAS/../fstab" /etc/fstab
+        timeout --signal KILL 60 "$0" backup --output "$NAS/nightly/archive" 9<&-
+    """
+    result = run_backups_in_mount_namespace(cluster, tmp_path, script)
+    assert result.returncode == 0, result.stderr

@@ -14,3 +14,7 @@ An emptied store meanwhile sets `may_have_lost_records`, as the removal of that 
 **Cost.** `doctor` can report a possible loss where none happened, also after `remove --accept-loss`. A removal that a node of 0.3.0 handles counts as one without a handover.
 
 **Tests.** `RemovalTest.AbsentNodeStaysWhileTwoOthersAreAbsent`, `StoreThatIsEmptiedBeforeARemovalIsRepairedIsReported`, `RecordAuditTest.EmptiedAndAbsentMachinesAreCountedTogether` and `test_three_lost_machines_fail_remove_and_doctor`.
+
+**Regression.** The core tester found that the removal of an emptied node counted as a handover, because that node had nothing left to hand over. The stores then stopped [waiting for an absent member](removal-awaited-an-absent-node.md)
+that had the last copies: reads got 404, a backup lacked records, and `remove` dropped that member. A handover is now recorded only for a store that is restored or is the one with which its node joined.
+Refusing the removal was rejected, because it loses no copy itself. Tests: `RemovalTest.AbsentNodeStaysAfterTheRemovalOfEmptiedNodes`, `StoresThatAreEmptiedAfterTheRemovalOfAnEmptiedNodeAreReported` and `RemovalOfTheOnlyEmptiedNodeReportsNoLoss`.

@@ -12,6 +12,11 @@ namespace {
 constexpr Duration kCheckTimeout = std::chrono::seconds(4);
 constexpr Duration kRequestInterval = std::chrono::milliseconds(200);
 
+// False if the store can lack copies that an earlier store of `member` acknowledged.
+bool HasAllWrites(const wire::StorageNode& member, const wire::StoreState& state) {
+  return state.is_restored() || member.joining_disk_id() == state.disk_id();
+}
+
 }  // namespace
 
 RemovalCheck::RemovalCheck(ReplicationContext& context, NodeId node)
@@ -33,6 +38,12 @@ std::optional<Status> RemovalCheck::Poll() {
 
 void RemovalCheck::AddHandover(wire::Configuration& joint) const {
   if (!IsHandoverComplete()) return;
+  // An emptied or rolled-back store cannot hand over the copies that it lost, so the remaining
+  // stores must restore those as after the removal of a dead node.
+  const wire::StorageNode* member =
+      FindStorageNode(context_.storage_set.GetConfiguration().nodes(), node_);
+  const wire::StoreStatus& status = context_.directory.GetStatus(node_);
+  if (member == nullptr || !status.is_verified() || !HasAllWrites(*member, status.state())) return;
   wire::Handover& handover = *joint.mutable_handover();
   handover.set_previous_retired_digest(retired_digest_);
   handover.set_retired_digest(BuildNextConfiguration(joint).retired_digest());
@@ -81,9 +92,7 @@ std::vector<NodeId> RemovalCheck::ListIncompleteStores() const {
     // One node that is off is taken to keep its disk. Otherwise its own removal is refused, or
     // RecordAudit reports its emptied store.
     if (node == node_ || (status.process_id() == 0 && !context_.view.IsReachable(node))) continue;
-    const bool has_first_disk = member.joining_disk_id() == status.state().disk_id();
-    if (!status.accepts_writes() || !(status.state().is_restored() || has_first_disk))
-      nodes.push_back(node);
+    if (!status.accepts_writes() || !HasAllWrites(member, status.state())) nodes.push_back(node);
   }
   return nodes;
 }

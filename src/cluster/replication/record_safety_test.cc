@@ -314,6 +314,50 @@ TEST(RemovalTest, RestorationAwaitsAnAbsentMemberWithoutAHandover) {
   EXPECT_FALSE(IsRestored(cluster, 0));
 }
 
+TEST(RemovalTest, AbsentNodeStaysAfterTheRemovalOfEmptiedNodes) {
+  TestCluster cluster(7);
+  cluster.Crash(4);
+  for (const int index : {5, 6}) cluster.RestartWithEmptyDisk(index);
+  cluster.RunFor(10s);
+  for (const int index : {5, 6}) {
+    RemoveAndErase(cluster, 0, index);
+    cluster.RunFor(6s);
+    EXPECT_FALSE(IsRestored(cluster, 0));
+    EXPECT_EQ(GetStatusCount(cluster, 0, "unavailable_machine_count"), 3);
+  }
+  EXPECT_EQ(GetErrorCode(cluster.Call(0, BuildRemoval(4))), ErrorCode::kConflict);
+  cluster.Start(4);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(IsRestored(cluster, 0));
+}
+
+TEST(RemovalTest, StoresThatAreEmptiedAfterTheRemovalOfAnEmptiedNodeAreReported) {
+  TestCluster cluster(7);
+  for (const int index : {4, 5}) cluster.Crash(index);
+  cluster.RestartWithEmptyDisk(6);
+  cluster.RunFor(10s);
+  RemoveAndErase(cluster, 0, 6);
+  cluster.RunFor(6s);
+  EXPECT_EQ(GetStatusCount(cluster, 0, "unavailable_machine_count"), 3);
+  for (const int index : {4, 5}) cluster.RestartWithEmptyDisk(index);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(MayHaveLostRecords(cluster, 0));
+}
+
+TEST(RemovalTest, RemovalOfTheOnlyEmptiedNodeReportsNoLoss) {
+  TestCluster cluster(5);
+  cluster.Crash(3);
+  cluster.RestartWithEmptyDisk(4);
+  cluster.RunFor(10s);
+  RemoveAndErase(cluster, 0, 4);
+  cluster.Start(3);
+  cluster.RunFor(10s);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_TRUE(IsRestored(cluster, index));
+    EXPECT_FALSE(MayHaveLostRecords(cluster, index));
+  }
+}
+
 TEST(RecordAuditTest, EmptiedAndAbsentMachinesAreCountedTogether) {
   TestCluster cluster(7);
   cluster.Crash(4);

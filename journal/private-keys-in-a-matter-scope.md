@@ -12,9 +12,9 @@
 The shared tokens are the common start of the prompt and of a prompt that has only its leading stored files. That needs no knowledge of where a template prints tools or instructions. Selected passages depend on the question, so they are private too.
 
 **Other releases.** Release 0.3.0 derives other keys from the same header. A new protocol version would have left the leak open until its activation. Instead, the gateway sends the keys in the assignment, in the fields that nodes already use for workers.
-A node of 0.3.0 replaces those fields when it relays to a worker. So during an upgrade, that worker's spans for such a request have other names than the gateway expects. That case was not run.
+A node of 0.3.0 replaces those fields when it relays to a worker. That case was not run at first, and [stalled](bugs/private-text-in-a-matter-cache.md). While such a worker is connected, a new request has no private keys.
 Without workers, one node of this release and two of 0.3.0 split such prompts among them, shared only the file's blocks, and resumed each other's answer.
 
-**A failed run.** The test first had two nodes, and a private text as long as the file. A colleague then often got no cached token: in 238 of 300 trials on a busy host, the planner preferred a new split of the whole prompt to reusing half of it. The test now has a longer file, and asks as a new member until the file is reused. Each attempt checks that nothing else is. A version with one node failed, because the tests' clusters need two.
+**A failed run.** The test first had two nodes, and a private text as long as the file. A colleague then often got no cached token: in 238 of 300 trials on a busy host, the planner preferred a new split of the whole prompt to reusing half of it. The test now drains one of the nodes. A version with one node failed, because the tests' clusters need two.
 
 **Cost.** A private request whose file follows a system message or tools shares nothing with colleagues, and neither does one that renames the file. The leading files are tokenized twice.

@@ -7,3 +7,5 @@
 **Fix.** An entry also stores the cluster time, and a query hides it only once the period has passed on both. An entry from a node's first second has no cluster time, and stays until its segment expires. The entry still shows its node's time.
 
 **Tests.** `test_log_has_the_entries_of_a_node_whose_clock_was_reset` in `tests/operations/test_audit_log.py`, and `EntryExpiresOnlyIfItPrecedesBothTimes`. A first version of the former failed because it set a period below the minimum.
+
+That test then lost its check of the expiry, as a tester noticed. It has it again, with the minimum period of a minute.

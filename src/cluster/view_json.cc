@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/earlier_release.h"
+
 namespace seqsplit {
 namespace {
 
@@ -44,7 +46,10 @@ nlohmann::json FormatViewJson(const ClusterView& view) {
                      {"memory_budget_bytes", node.memory_budget_bytes},
                      {"memory_reserved_bytes", node.memory_reserved_bytes}});
   }
-  return {{"self", view.self}, {"scheduler", view.scheduler}, {"nodes", std::move(nodes)}};
+  nlohmann::json status = {
+      {"self", view.self}, {"scheduler", view.scheduler}, {"nodes", std::move(nodes)}};
+  if (HasEarlierStorageNode(view)) status["has_earlier_release"] = true;
+  return status;
 }
 
 }  // namespace seqsplit

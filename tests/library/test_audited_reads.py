@@ -1,9 +1,16 @@
 """Each read of a matter's file or record has an audit entry, with its true matter and name."""
 
+import contextlib
+import http.client
+import json
+import time
+import urllib.parse
+
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 from audit_support import list_entries, select_fields, wait_for_entries
 from library_support import LibraryUser, build_file_question
+from local_cluster import wait_until
 
 NAMES = ("matter_name", "target_name")
 
@@ -100,3 +107,28 @@ def test_refused_batch_logs_only_its_first_file_ids(ana):
         {"file_ids": unknown_ids[:16], "file_id_count": 2000},
         {"file_ids": stored_ids},
     ]
+
+
+def test_question_that_is_closed_before_its_first_token_is_logged(ana):
+    matter_id = ana.create_matter()
+    contents = (30 * f"Secret {index}. ".encode() for index in range(40))
+    file_ids = [ana.upload_file(matter_id, content)["id"] for content in contents]
+    start_time = time.monotonic()
+    ana.count_cached_tokens(file_ids.pop())
+    reply_time_s = time.monotonic() - start_time
+    address = urllib.parse.urlsplit(ana.node.url).netloc
+    # Some of the close times are between the record's creation and its first token.
+    for index, file_id in enumerate(file_ids):
+        body = json.dumps(build_file_question(file_id, metadata={"file_id": file_id}))
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            connection.request("POST", CHAT_PATH, body, {"Authorization": f"Bearer {ana.api_key}"})
+            time.sleep(reply_time_s * index / len(file_ids))
+        time.sleep(0.03)
+    records = ana.request_json("GET", "/v1/records?limit=1000")["data"]
+    stored_ids = {record["metadata"]["file_id"] for record in records if record["metadata"]}
+
+    def list_logged_ids():
+        entries = list_entries(ana.node, person=ana.id, action="file.read")
+        return {entry["target_id"] for entry in entries}
+
+    wait_until(lambda: stored_ids <= list_logged_ids())

@@ -47,6 +47,17 @@ def file(cluster):
     return SharedFile(cluster)
 
 
+@pytest.fixture(scope="module")
+def unsplit_cluster(tmp_path_factory):
+    """Only node0 computes, so the planner cannot prefer a new split to a partly cached prompt."""
+    directory = tmp_path_factory.mktemp("unsplit") / "cluster"
+    with LocalCluster(directory, node_count=2, model="random:tiny,positions=4096") as cluster:
+        cluster.run_command("drain", "node1")
+        wait_until(lambda: cluster.nodes[0].get_members()["node1"]["is_draining"])
+        wait_until(cluster.nodes[0].is_ready)
+        yield cluster
+
+
 def create_response(user, parts, matter_id=None, **fields):
     body = {"input": [{"role": "user", "content": parts}], "max_output_tokens": 1, "temperature": 0}
     return user.request_json("POST", "/v1/responses", body | fields, matter_id=matter_id)
@@ -64,7 +75,8 @@ def build_text_part(text, **fields):
     "position",
     ["after", "before", "as a file", "instructions", "attached to a follow-up", "search"],
 )
-def test_private_text_is_cached_only_for_its_author(cluster, file, position):
+def test_private_text_is_cached_only_for_its_author(unsplit_cluster, position):
+    file = SharedFile(unsplit_cluster)
     secret = generate_text()
 
     def ask(user):
@@ -85,27 +97,19 @@ def test_private_text_is_cached_only_for_its_author(cluster, file, position):
 
     token_count = ask(file.ana)["usage"]["input_tokens"]
     wait_until(lambda: get_cached_count(ask(file.ana)) > token_count - SECRET_BYTE_COUNT / 2)
-    shared_count = TEXT_BYTE_COUNT if position in ("after", "as a file") else 0
-
-    def shares_with_a_new_member():
-        member = LibraryUser(cluster, "Cem")
-        file.ana.set_member(file.matter_id, member, "read")
-        cached_count = get_cached_count(ask(member))
-        assert cached_count <= shared_count + 64
-        return cached_count >= shared_count - 64
-
-    # The planner can prefer a new split to a partly cached prompt.
-    wait_until(shares_with_a_new_member)
+    cached_count = get_cached_count(ask(file.ben))
+    if position in ("after", "as a file"):
+        assert TEXT_BYTE_COUNT - 64 <= cached_count <= TEXT_BYTE_COUNT + 64
+    else:
+        assert cached_count == 0
 
 
-def test_private_follow_up_has_the_context_of_its_earlier_turn(file):
-    def count_cached_tokens_of_a_follow_up():
-        first = create_response(file.ana, [file.part, build_text_part(generate_text())])
-        parts, fields = [build_text_part("Term?")], {"previous_response_id": first["id"]}
-        return get_cached_count(create_response(file.ana, parts, **fields))
-
-    expected_count = TEXT_BYTE_COUNT + SECRET_BYTE_COUNT - 64
-    wait_until(lambda: count_cached_tokens_of_a_follow_up() >= expected_count)
+def test_private_follow_up_has_the_context_of_its_earlier_turn(unsplit_cluster):
+    file = SharedFile(unsplit_cluster)
+    first = create_response(file.ana, [file.part, build_text_part(generate_text())])
+    fields = {"previous_response_id": first["id"]}
+    follow_up = create_response(file.ana, [build_text_part("Term?")], **fields)
+    assert get_cached_count(follow_up) >= TEXT_BYTE_COUNT + SECRET_BYTE_COUNT - 64
 
 
 @pytest.mark.parametrize("is_private", [False, True])

@@ -263,3 +263,59 @@ def test_every_kind_of_question_restarts_the_retention_period(cluster):
     ana.request_json("POST", "/v1/search", body | {"ranking_options": {"ranker": "none"}})
     ana.request_json("POST", CHAT_PATH, build_file_question(file_ids["copy"]))
     assert all(map(int.__gt__, read_times(), earlier_times))
+
+
+def test_search_that_names_a_file_restarts_the_retention_period_of_its_matters(cluster):
+    ana = LibraryUser(cluster, "Ana")
+    period = {"expires_after": {"anchor": "last_active_at", "days": 0.0004}}
+    matter_ids = [ana.create_matter(**period) for _ in range(2)]
+    file_id = ana.upload_file(matter_ids[0], b"The rent is 5.")["id"]
+    ana.upload_file(matter_ids[1], b"The rent is 6.")
+    matter_ids.append(ana.create_matter(file_ids=[file_id], **period))
+
+    def read_times():
+        paths = (f"/v1/vector_stores/{id}" for id in matter_ids)
+        return [ana.request_json("GET", path)["last_active_at"] for path in paths]
+
+    earlier_times = read_times()
+    time.sleep(3)
+    body = {"query": "rent", "file_ids": [file_id], "ranking_options": {"ranker": "none"}}
+    assert ana.request_json("POST", "/v1/search", body)["data"]
+    assert list(map(int.__gt__, read_times(), earlier_times)) == [True, False, True]
+
+
+def test_removal_ends_a_resumed_private_stream(slow_cluster):
+    ana, ben, matter_id = create_shared_matter(slow_cluster, "read")
+    file_id = ana.upload_file(matter_id, b"The rent is 5.")["id"]
+    body = build_file_question(file_id, token_count=20000, stream=True)
+    with ben.open_url("POST", CHAT_PATH, body) as response:
+        path = f"/v1/streams/{next(read_events(response))['id']}"
+    with ben.open_url("GET", path, node=slow_cluster.nodes[1]) as response:
+        events = read_events(response)
+        next(events)
+        ana.set_member(matter_id, ben, None)
+        end_time = time.monotonic() + 10
+        assert "error" in next(
+            event for event in events if "error" in event or time.monotonic() > end_time
+        )
+
+
+def test_private_table_continues_with_another_copy_of_a_deleted_file(slow_cluster):
+    ana = LibraryUser(slow_cluster, "Ana")
+    matter_id = ana.create_matter()
+    file_id = ana.upload_file(None, 200 * b"The rent is 5. ")["id"]
+    ana.request_json("POST", f"/v1/vector_stores/{matter_id}/files", {"file_id": file_id})
+    columns = [{"question": f"Rent {index}?"} for index in range(8)]
+    body = {"documents": [{"file_id": file_id}], "columns": columns}
+    path = f"/v1/reviews/{ana.request_json('POST', '/v1/reviews', body)['id']}/run"
+    start_unix_ms = 1000 * time.time()
+
+    def count_steps():
+        requests = ana.node.request_json("/v1/cluster")["requests"]
+        return sum(request["created_unix_ms"] >= start_unix_ms for request in requests)
+
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(ana.request_json, "POST", path, {})
+        wait_until(lambda: count_steps() >= len(columns))
+        ana.delete_file(matter_id, file_id)
+        assert "does not exist" not in json.dumps(run.result())

@@ -183,3 +183,6 @@ def test_log_has_the_entries_of_a_node_whose_clock_was_reset(start_cluster):
     cluster.start_node(late_node)
     late_node.request_json("/v1/admin/keys", {"name": "Late"})
     assert select_fields(list_entries(node, action="key.create"), "target_name") == [("Late",)]
+    node.request_json(SETTINGS_PATH, {"audit_retention_days": 0.0007})  # The minimum, a minute.
+    wait_until(lambda: not list_entries(node, action="key.create"), timeout_s=150)
+    wait_until(lambda: list_entries(node, action="settings") == [])

@@ -5,7 +5,9 @@
 #include <functional>
 
 #include "api/audit/request_audit.h"
+#include "api/library/library_access.h"
 #include "api/people/authentication.h"
+#include "cluster/context_tags.h"
 #include "selection/selection_service.h"
 
 namespace seqsplit {
@@ -50,6 +52,26 @@ Awaitable<void> SendUntilRevocation(const DeferredArrays& arrays, std::string te
   co_await arrays.SendText(std::move(text), send_checked_part);
 }
 
+// Makes the loss of a matter whose file is in the prompt of `header` end the request.
+Awaitable<ApiStatus> OpenTaggedMatters(const RequestContext& context,
+                                       const wire::ResponseHeader& header) {
+  std::vector<std::string> matter_ids;
+  for (const std::string& tag : header.context_tags()) {
+    if (IsOwnerTag(tag) && IsMatterPrincipal(tag) && tag != context.principal.matter_id)
+      matter_ids.push_back(tag);
+  }
+  if (matter_ids.empty()) co_return ApiStatus();
+  co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
+    for (const std::string& matter_id : matter_ids) {
+      // A former member keeps their private conversation.
+      const Status status = OpenMatter(context, library, matter_id, MatterRole::kRead);
+      if (!status && status.error().code != ErrorCode::kNotFound)
+        return std::unexpected(status.error());
+    }
+    return {};
+  });
+}
+
 class Delivery {
  public:
   Delivery(boost::asio::any_io_executor strand, RequestContext& context, AnswerFormat& format,
@@ -85,7 +107,7 @@ class Delivery {
 
   // Sends the events of the call if it is streamed. Calls `on_event` after each one that follows
   // the header.
-  Awaitable<ApiStatus> SendAnswer(const std::function<void()>& on_event) {
+  Awaitable<ApiStatus> SendAnswer(const std::function<void()>& on_event) try {
     // An earlier choice has started the stream.
     if (context_.exchange.GetSentStatus() != 0) comment_time_ = Clock::now() + kKeepAliveInterval;
     while (!IsFinished()) {
@@ -93,6 +115,7 @@ class Delivery {
           std::min({comment_time_, retry_time_, revocation_monitor_.GetNextCheckTime()});
       std::optional<ClientEvent> event = co_await pending_call_->WaitForEvent(wake_time);
       const ApiStatus status = co_await HandleEvent(std::move(event));
+      if (!status) LogReadsUnlessRefused();
       if (!status && context_.exchange.GetSentStatus() != 0) {
         output_ += format_.FormatErrorEvent(status.error());
         co_await FlushOutput();
@@ -103,9 +126,17 @@ class Delivery {
       if (!output_.empty()) co_await FlushOutput();
     }
     co_return ApiStatus();
+  } catch (const boost::system::system_error&) {
+    LogReadsUnlessRefused();
+    throw;
   }
 
  private:
+  // A request that ends before its first token can leave a record with the text of its files.
+  void LogReadsUnlessRefused() const {
+    if (is_new_request_ && !is_refused_) LogPendingReads(context_);
+  }
+
   void SendCall(ClientCall call) {
     pending_call_.emplace(strand_, context_.services.cluster, std::move(call),
                           /*retains_record=*/is_streamed_ || idempotent_header_);
@@ -154,6 +185,7 @@ class Delivery {
         retry_time_ = Clock::now() + kChoiceRetryDelay;
         co_return ApiStatus();
       }
+      is_refused_ = !answer_ && failure->error.code != ErrorCode::kUnavailable;
       const auto mismatch = answer_ ? DescribeReleaseMismatch(answer_->GetHeader()) : std::nullopt;
       if (mismatch) co_return MakeApiError(409, "conflict", *mismatch);
       co_return std::unexpected(ConvertCallFailure(*failure));
@@ -161,6 +193,10 @@ class Delivery {
       AppendProgress(*advanced);
     } else if (const auto* opened = std::get_if<StreamOpened>(&*event)) {
       retry_call_.reset();
+      if (!is_new_request_ && !opened->has_ended) {
+        const ApiStatus status = co_await OpenTaggedMatters(context_, *opened->header);
+        if (!status) co_return status;
+      }
       if (!is_new_request_ || idempotent_header_) {
         if (!opened->has_ended) live_token_index_ = opened->stored_token_count;
         SEQSPLIT_ASSIGN_OR_CO_RETURN(
@@ -196,6 +232,7 @@ class Delivery {
     if (!is_readable && !idempotent_header_)
       return std::unexpected(MakeNotFoundError(opened.header->response_id()));
     if (!is_readable || !IsOwnResponse(opened)) {
+      is_refused_ = true;
       return MakeApiError(422, "idempotency_key_reused",
                           "The Idempotency-Key belongs to a request with other parameters.");
     }
@@ -246,6 +283,7 @@ class Delivery {
   DeferredArrays& deferred_arrays_;
   const bool is_streamed_;
   bool is_new_request_ = false;
+  bool is_refused_ = false;  // The call has certainly stored no record.
   bool ends_when_opened_ = false;
   Clock::time_point drain_comment_time_;
   std::optional<wire::ResponseHeader> idempotent_header_;

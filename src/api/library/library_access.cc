@@ -4,6 +4,7 @@
 
 #include "api/answers/record_metadata.h"
 #include "api/audit/request_audit.h"
+#include "api/library/file_activity.h"
 #include "selection/selection_service.h"
 #include "selection/text_pattern.h"
 
@@ -20,26 +21,14 @@ RouteResult RunLibraryWriteHandler(LibraryHandler handler, RequestContext& conte
                                      [&](Library& library) { return handler(context, library); });
 }
 
-// An ID names each copy of its file, so a question about it is an activity in all their matters.
-Status RecordFileActivity(const LibraryUser& user, Library& library, const FileInfo& file) {
-  if (IsMatterPrincipal(file.owner_id))
-    SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(file.owner_id));
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
-  for (const Matter& matter : matters) {
-    if (matter.retention_ms == 0 || matter.id == file.owner_id) continue;
-    // A matter whose files are unreachable can have a copy.
-    const auto table = library.ListFiles(matter.id);
-    if (!table || (*table)->files.contains(file.id))
-      SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(matter.id));
-  }
-  return {};
-}
-
 Status OpenFile(const RequestContext& context, Library& library, const FileInfo& file) {
   if (IsMatterPrincipal(file.owner_id))
     SEQSPLIT_RETURN_IF_ERROR(OpenMatter(context, library, file.owner_id, MatterRole::kRead));
-  if (context.GetRequest().method != "GET")
-    SEQSPLIT_RETURN_IF_ERROR(RecordFileActivity(GetLibraryUser(context), library, file));
+  if (context.GetRequest().method != "GET") {
+    if (IsMatterPrincipal(file.owner_id))
+      SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(file.owner_id));
+    SEQSPLIT_RETURN_IF_ERROR(RecordFileActivity(GetLibraryUser(context), library, {file.id}));
+  }
   context.access->AddFile(file);
   if (context.logs_reads_at_once) LogPendingReads(context);
   return {};

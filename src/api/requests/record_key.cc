@@ -15,7 +15,16 @@ Awaitable<ApiResult<std::string>> SelectRecordKey(const RequestContext& context)
   if (!record && record.error().status != 404) co_return std::unexpected(record.error());
   if (record && DecodeRecordMetadata(record->header->api_metadata()).author_id == author.id)
     co_return key;
-  co_return fmt::format("\n{}\n{}", author.id, key);
+  const std::string author_key = fmt::format("\n{}\n{}", author.id, key);
+  if (record) co_return author_key;
+  // A repeat can reach a node of that release, which looks only for the client's key.
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead status, co_await context.ReadStatus());
+  if (!nlohmann::json::parse(status.json).contains("has_earlier_release")) co_return author_key;
+  const ApiResult<RecordRead> author_record =
+      co_await context.ReadRecord("", author_key, /*is_header_only=*/true);
+  if (author_record) co_return author_key;
+  if (author_record.error().status != 404) co_return std::unexpected(author_record.error());
+  co_return key;
 }
 
 Awaitable<bool> IsRepeatOfRecord(const RequestContext& context) {

@@ -23,6 +23,7 @@ constexpr size_t kOpenStepCountPerNode = 14;
 // Two documents are in prefill while the answers to the others are decoded.
 constexpr size_t kOpenDocumentCountPerNode = 4;
 constexpr int kMaxUnavailableRetryCount = 30;
+constexpr int kMaxErasedStepRetryCount = 8;
 constexpr std::chrono::seconds kCheckpointInterval(5);
 constexpr std::chrono::milliseconds kEventInterval(50);
 
@@ -186,6 +187,7 @@ class ReviewRun {
   Awaitable<Result<json>> RunStep(const Step& step, const ReviewStep& source) {
     std::vector<Result<ModelAnswer>> answers;
     json details = {{"response_ids", json::array()}};
+    int erasure_count = 0;
     while (true) {
       ModelRequest pending_request;
       size_t answer_index = 0;
@@ -214,6 +216,11 @@ class ReviewRun {
               context_, [&](Library&) { return store_.FindDocumentFile(source.file->id); });
           if (!file && file.error().code == ErrorCode::kNotFound)
             co_return std::unexpected(file.error());
+          // The deletion of one copy has erased the step's record. A repeat opens another copy.
+          if (file && status_ && ++erasure_count <= kMaxErasedStepRetryCount) {
+            co_await WaitForDelay(kEventInterval);
+            continue;
+          }
         }
         RecordFailure(reply.error());
         co_return result;

@@ -1,5 +1,6 @@
 #include "api/search/search_request.h"
 
+#include "api/library/file_activity.h"
 #include "api/library/library_access.h"
 #include "api/requests/passages.h"
 #include "api/search/attribute_filter.h"
@@ -64,7 +65,8 @@ ApiStatus ParseSearchOptions(RequestFields& fields, SearchRequest& request) {
       fields.RejectValue("filters", fmt::format("at most {} bytes", kMaxFilterBytes));
     SEQSPLIT_ASSIGN_OR_RETURN(filter, ParseAttributeFilter(*value, fields.GetFieldPath("filters")));
   }
-  query.includes_file = [filter, file_ids = ParseIds(fields, "file_ids")](const FileInfo& file) {
+  request.file_ids = ParseIds(fields, "file_ids");
+  query.includes_file = [filter, file_ids = request.file_ids](const FileInfo& file) {
     return (file_ids.empty() || file_ids.contains(file.id)) &&
            (!filter || filter(json::parse(file.attributes_json)));
   };
@@ -81,6 +83,7 @@ Awaitable<ApiResult<SearchResult>> RunSearch(RequestContext& context, SearchRequ
       SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, id, MatterRole::kRead));
     // A search of all matters must not extend the retention of each.
     for (const std::string& id : matter_ids) SEQSPLIT_RETURN_IF_ERROR(library.RecordActivity(id));
+    SEQSPLIT_RETURN_IF_ERROR(RecordFileActivity(user, library, request.file_ids));
     if (matter_ids.empty()) {
       SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListMatters(user));
       for (const Matter& matter : matters) matter_ids.push_back(matter.id);

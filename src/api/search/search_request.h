@@ -10,7 +10,8 @@ namespace seqsplit {
 inline constexpr size_t kMaxQueryBytes = 2000;
 
 struct SearchRequest {
-  SearchQuery query;  // Empty `matter_ids` stand for all of the person's matters.
+  SearchQuery query;               // Empty `matter_ids` stand for all of the person's matters.
+  std::set<std::string> file_ids;  // Empty for all files.
   bool uses_encoder = true;
   bool allows_incomplete_result = false;
 };

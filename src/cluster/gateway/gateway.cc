@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "cluster/gateway/worker_eligibility.h"
 #include "cluster/sampling_agreement.h"
 
 namespace seqsplit {
@@ -31,6 +32,7 @@ bool Gateway::RefuseIfUnavailable(CallId call_id, bool is_later_choice) {
 void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
   if (RefuseIfUnavailable(call_id, call.is_later_choice)) return;
   LimitNumberRuleVersion(context_.view, *call.header.mutable_sampling());
+  RemoveUnsupportedPrivateTag(context_.view, call.header);
   streams_.emplace_back(context_, records_, call_id, std::move(call), /*is_speculative=*/false);
 }
 
@@ -42,6 +44,7 @@ void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   header.set_principal(call.principal);
   header.set_cache_scope(call.cache_scope);
   header.mutable_context_tags()->Assign(call.context_tags.begin(), call.context_tags.end());
+  RemoveUnsupportedPrivateTag(context_.view, header);
   header.mutable_sampling()->set_top_p(1);
   header.mutable_sampling()->set_max_tokens(1);
   streams_.emplace_back(context_, records_, call_id, std::move(generate_call),

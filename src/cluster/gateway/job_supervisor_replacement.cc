@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/gateway/job_supervisor.h"
+#include "cluster/gateway/worker_eligibility.h"
 #include "cluster/planner/node_capacity.h"
 #include "cluster/scheduler/session_balance.h"
 
@@ -36,7 +37,7 @@ void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
              !mismatched_nodes_.contains(target)) {
     const auto& nodes = context_.view.nodes;
     if (!nodes.at(target).parent.empty() &&
-        (!context_.may_use_workers(*header_) || !nodes.at(job_->GetOwner()).parent.empty()))
+        (!CanPlanOnWorkers(context_, *header_) || !nodes.at(job_->GetOwner()).parent.empty()))
       return;
     if (cause.reason == ReplacementReason::kLoad &&
         !IsLoadMoveRepaid(context_.planner, nodes.at(job_->GetOwner()), nodes.at(target),
@@ -201,7 +202,7 @@ void JobSupervisor::FinishSearch(const HoldingsSearch& search) {
           ? holdings.FindLargestHolder(XXH3_64bits(response_id.data(), response_id.size()))
           : standbys.front();
   ClusterView view = context_.view;
-  if (!context_.may_use_workers(*header_)) {
+  if (!CanPlanOnWorkers(context_, *header_)) {
     for (const auto& [node, state] : view.nodes) {
       if (!state.parent.empty()) request.excluded_nodes.insert(node);
     }

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/gateway/worker_eligibility.h"
 #include "cluster/planner/node_capacity.h"
 #include "cluster/retry_key.h"
 #include "cluster/spans/span_identity.h"
@@ -144,7 +145,7 @@ void PlanNegotiation::SendRequest() {
   if (asked_scheduler_.empty()) return;
   request_.set_deadline_us(GetRemainingTime().count());
   request_.clear_unreachable_nodes();
-  const bool may_use_workers = context_.may_use_workers(header_);
+  const bool may_use_workers = CanPlanOnWorkers(context_, header_);
   for (const auto& [node, state] : context_.view.nodes) {
     if (!state.is_reachable || (!state.parent.empty() && !may_use_workers))
       request_.add_unreachable_nodes(node);
@@ -245,7 +246,7 @@ CallFailed PlanNegotiation::DecodeRefusal(const wire::PlanReply::Refusal& refusa
   const auto code = static_cast<ErrorCode>(refusal.error_code());
   // The nodes that were excluded for refusing a grant can take the request later.
   if (!request_.excluded_nodes().empty()) return MakeBusyRefusal("a node has no capacity left");
-  if (refusal.fits_absent_worker() && context_.may_use_workers(header_))
+  if (refusal.fits_absent_worker() && CanPlanOnWorkers(context_, header_))
     return MakeBusyRefusal("the request needs the memory of a worker that is absent");
   if (code == ErrorCode::kDeadlineUnreachable &&
       (send_time_ - creation_time_ >= context_.timing.progress_interval ||

@@ -17,4 +17,4 @@ An emptied store meanwhile sets `may_have_lost_records`, as the removal of that 
 
 **Regression.** The core tester found that the removal of an emptied node counted as a handover, because that node had nothing left to hand over. The stores then stopped [waiting for an absent member](removal-awaited-an-absent-node.md)
 that had the last copies: reads got 404, a backup lacked records, and `remove` dropped that member. A handover is now recorded only for a store that is restored or is the one with which its node joined.
-Refusing the removal was rejected, because it loses no copy itself. Tests: `RemovalTest.AbsentNodeStaysAfterTheRemovalOfEmptiedNodes`, `StoresThatAreEmptiedAfterTheRemovalOfAnEmptiedNodeAreReported` and `RemovalOfTheOnlyEmptiedNodeReportsNoLoss`.
+Refusing the removal was rejected, because it loses no copy itself. Tests: `RemovalTest.AbsentNodeStaysAfterTheRemovalOfEmptiedNodes`, `StoresThatAreEmptiedAfterTheRemovalOfAnEmptiedNodeAreReported`, `RemovalOfTheOnlyEmptiedNodeReportsNoLoss` and `test_last_copy_stays_after_the_removal_of_emptied_nodes`.

@@ -265,3 +265,33 @@ def test_removal_while_one_node_is_off_leaves_lookups_and_backups_complete(start
     wait_until_restored(running_nodes)
     assert list_record_ids(running_nodes[0]) == response_ids
     cluster.run_command("backup", "--output", tmp_path / "archive")
+
+
+def test_last_copy_stays_after_the_removal_of_emptied_nodes(start_cluster):
+    cluster = start_cluster(node_count=7)
+    wait_until_restored(cluster.nodes)
+    witness, *others = cluster.nodes
+    response_ids = create_records(others, 2)
+    wait_until(lambda: count_copies(cluster.nodes) == 3 * len(response_ids))
+    response_id = next(item for item in response_ids if not has_copy(witness, item))
+    holders = [node for node in others if has_copy(node, response_id)]
+    *emptied_nodes, last_holder = holders
+    for node in holders:
+        node.send_signal(signal.SIGSTOP)  # No holder starts a repair while another one exits.
+    for node in holders:
+        node.stop()
+    wait_until(lambda: len(get_storage_status(witness)["missing_nodes"]) == 3)
+    for node in emptied_nodes:
+        erase_store(node)
+        cluster.start_node(node, wait_until_ready=False)
+    wait_until(lambda: all(node.is_ready() for node in emptied_nodes))
+    wait_until(lambda: get_storage_status(witness)["missing_nodes"] == [last_holder.id])
+    for node in emptied_nodes:
+        cluster.run_command("remove", node.id)
+        node.stop()
+    assert "FAIL  record copies: 3 storage" in cluster.run_command("doctor", check=False).stdout
+    witness.request_json(f"/v1/admin/nodes/{last_holder.id}", method="DELETE", expected_status=409)
+    witness.request_json(f"/v1/records/{response_id}", expected_status=503)
+    cluster.start_node(last_holder, wait_until_ready=False)
+    wait_until_restored([node for node in cluster.nodes if node not in emptied_nodes])
+    witness.request_json(f"/v1/records/{response_id}")

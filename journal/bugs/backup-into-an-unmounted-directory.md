@@ -19,3 +19,5 @@ An entry that reaches the archive's directory only through a link on an unrelate
 **Limits.** A first backup into a directory that was never mounted and is not in `/etc/fstab` only gets the warning. A report through nodes of 0.3.0 drops the list.
 
 **Tests.** `test_backup_fails_if_the_mount_of_an_earlier_backup_is_absent` and `test_first_backup_fails_if_a_mount_of_fstab_is_absent`.
+
+**Not reproduced.** From the code, two machines whose backups overlap overwrite each other's remembered mount points, because each reads the list at its start and writes it at its end.

@@ -13,7 +13,7 @@ An issue without a row here was not attempted for lack of time.
 | Copies of a whole earlier membership | No node can distinguish them from a move ([copies-that-no-peer-can-date.md](copies-that-no-peer-can-date.md)) |
 | A disk snapshot | No running node has a trace of the later state ([unannounced-backup.md](unannounced-backup.md)) |
 | A scribble or a fine mosaic in a scan with an OCR layer; a number that Tesseract cannot read | Their pixels resemble bold print or handwriting, and the language may not be installed ([ocr-layer-disclosed-obscured-words.md](ocr-layer-disclosed-obscured-words.md)) |
-| A centred label in a scan without rules | Neither an order of drawing nor a rule delimits its row ([values-preceded-their-label.md](values-preceded-their-label.md)) |
+| A centred label in a scan without rules; a label of several lines, or one below a heading, in a PDF | Nothing delimits its row, or the other reading has the same drawing ([values-preceded-their-label.md](values-preceded-their-label.md)) |
 | An illegible picture after a label | A signature has the same drawing ([picture-in-a-sentence-had-no-warning.md](picture-in-a-sentence-had-no-warning.md)) |
 | Prose beside a table | A column of remarks has the same drawing, and reading by columns separated amounts from their labels ([pdf-amounts-left-their-labels.md](pdf-amounts-left-their-labels.md)) |
 | Word text under a box that LibreOffice omits or lays out differently | Only Word with the author's fonts has the author's layout ([text-under-a-box.md](text-under-a-box.md)) |
@@ -35,7 +35,7 @@ An issue without a row here was not attempted for lack of time.
 
 | Issue | Why it has no test |
 |---|---|
-| An archive of 0.3.0 that erases an edited table; two versions during a rolling upgrade; the credential names of a person whom 0.3.0 purged; an earlier release's neutral parameter | Each needs the earlier release's program, or a fixture that it wrote in that state. The tests have neither |
+| An archive of 0.3.0 that erases an edited table; two versions, shared caches, colliding keys and removals during a rolling upgrade; the credential names of a person whom 0.3.0 purged; an earlier release's neutral parameter | Each needs the earlier release's program, which CI lacks, or a fixture that it wrote in that state |
 | A disabled account in a directory outage; an admin's access; the audit log's names, omitted sign-ins and repeated entries; a faulty worker's tokens before its audit; unchecked quotations of an answer by sections; a matter's fair share | By design, so no other result is specified. An outage must not sign the office out, a client without a key must not fill the log, and an audit before each token would double the work |
 | A `background` request after its 503 | A node that is cut off cannot know the outcome. `tests/api/test_unsafe_retries.py` asserts that the reply says so |
 | A predecessor that replaced its secret after the restore's inputs | It can reach no restored node, which is the case of the replaced majority's test |

@@ -220,3 +220,14 @@ def test_value_above_a_label_of_two_lines_in_a_pdf_without_rules_follows_it():
 
     text = convert(draw_pdf(paint))["text"]
     check_known_issue(text.index("Liability") < text.index("$250,000"), text)
+
+
+@mark_known_issue("a label below a heading has the drawing of one at the bottom of its row")
+def test_single_label_of_a_pdf_stays_below_its_column_heading():
+    def paint(canvas):
+        cells = [(72, 700, "Term"), (170, 700, "24 months"), (72, 656, "Rent")]
+        for x, y, text in [*cells, (170, 670, "Per month"), (170, 656, "$700")]:
+            canvas.drawString(x, y, text)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text.index("Per month") < text.index("Rent"), text)

@@ -31,7 +31,7 @@ The fixture of 0.3.0 showed that its merges limit a blob's marker to earlier clu
 
 The hold at first had to be confirmed, so a cluster of two could take no backup with one machine off. An unconfirmed one now suffices, because no file can be replaced in that state.
 
-One repeat of the model-based test restored two versions of a synced file. The likely cause is that the inputs had the upload, but not the later manifest that names its predecessor; they were not examined.
+One repeat of the model-based test restored two versions of a synced file. Its inputs were not examined. A tester later found [a cause](bugs/backup-lost-edited-objects.md), which is fixed.
 A replacement is two requests, so the test now accepts two versions of a synced file after a restore. It still requires exactly one after the merge of all directories.
 
 A tester of the finished design found seven more bugs. They are in the files of the bugs whose fixes they concern:

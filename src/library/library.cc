@@ -8,6 +8,7 @@
 #include "base/crypto.h"
 #include "base/wall_clock.h"
 #include "cluster/merge/merge_rules.h"
+#include "library/backup_hold.h"
 #include "library/file_text.h"
 #include "library/object_deletions.h"
 
@@ -380,6 +381,12 @@ Status Library::RecordSuccessor(const LibraryUser& user, const std::string& owne
   FileInfo file = *obsolete->second.file;
   file.successor_blob_id = obsolete->second.successor_blob_id;
   ++file.revision;
+  // Every store has the catalog, but a survivor can lack the successor's manifest with the link.
+  const DeleteCall marker{.principal = owner_id + std::string(kDeferredMarkerPrincipalSuffix),
+                          .conversation = file.blob_id,
+                          .successor_conversation = file.successor_blob_id};
+  SEQSPLIT_RETURN_IF_ERROR(
+      writer_.DeleteFiles(user, owner_id, {}, {.conversation_deletions = {marker}}));
   const Status status = writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
   return !status && status.error().code == ErrorCode::kNotFound ? Status() : status;
 }

@@ -12,7 +12,9 @@
 #include "backup/chunk_file.h"
 #include "base/file.h"
 #include "base/posix_file.h"
+#include "cluster/library_keys.h"
 #include "cluster/merge/merge_rules.h"
+#include "library/backup_hold.h"
 #include "node/node_settings.h"
 #include "restore/store_salvage.h"
 #include "tokenizer/vocabulary_id.h"
@@ -78,6 +80,15 @@ Result<std::set<fs::path>> ListSourcePaths(const std::vector<fs::path>& paths) {
     source_paths.merge(found_paths);
   }
   return source_paths;
+}
+
+void ConvertDeferredMarker(wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::DELETION) return;
+  const auto conversation = ParseConversationKey(entry.key());
+  if (!conversation || !conversation->first.ends_with(kDeferredMarkerPrincipalSuffix)) return;
+  std::string owner_id = conversation->first;
+  owner_id.resize(owner_id.size() - kDeferredMarkerPrincipalSuffix.size());
+  entry.set_key(FormatConversationKey(GetBlobPrincipal(owner_id), conversation->second));
 }
 
 bool IsInFirstBatch(const wire::CatalogEntry& entry) {
@@ -203,6 +214,7 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
     record.token_count = std::max(record.token_count, copy->tokens_size());
   };
   SEQSPLIT_ASSIGN_OR_RETURN(input.description, input.source->ScanContents(index_record));
+  std::ranges::for_each(input.description.entries, ConvertDeferredMarker);
   input.restore_version = FindRestoreVersion(input.description.entries);
   for (const std::string& damage : input.description.damage_descriptions) {
     if (!options_.accepts_loss) {

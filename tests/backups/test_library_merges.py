@@ -1,5 +1,7 @@
 """What a merge takes of matters, members and partly lost files."""
 
+import signal
+
 import pytest
 from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser
@@ -176,3 +178,21 @@ def test_deletion_of_a_surplus_version_spares_the_latest(start_cluster, tmp_path
     restore_cluster(start_cluster, "third", old.directory, editor.user)
     assert editor.user.list_file_ids(editor.matter_id) == {latest_id}
     assert editor.user.download_file(latest_id) == b"Version 3"
+
+
+def test_survivor_knows_the_replacements_during_a_backup_hold(start_cluster, tmp_path):
+    old = start_cluster(name="old", node_count=5)
+    editor, survivor = MatterEditor(LibraryUser(old, "Ana")), old.nodes[4]
+    draft_ids = [editor.upload_file(f"{index}.txt", "Draft") for index in range(6)]
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    # A gateway has a copy of each of its records, and a third of those of another gateway.
+    signed_ids = [editor.upload_file(f"{n}.txt", "Signed", node=survivor) for n in range(6)]
+    for draft_id, signed_id in zip(draft_ids, signed_ids, strict=True):
+        path = f"{editor.files_path}/{draft_id}?replaced_by={signed_id}"
+        editor.request_json("DELETE", path, node=old.nodes[1])
+    survivor.stop(signal.SIGTERM)
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "office.backup", editor.user)
+    assert editor.user.list_file_ids(editor.matter_id) == set(draft_ids)
+    new.run_command("merge", survivor.data_dir)
+    assert editor.user.list_file_ids(editor.matter_id) == set(signed_ids)

@@ -21,3 +21,10 @@ Each sentence of a request is also classified alone. A failed expansion is no lo
 
 **Failed runs.** Nine processes with a private copy of the 8B model's weights exhausted the host's memory, which ended a measurement of review cells after one row.
 Eight tests failed in the first run: by the stricter threshold that was then dropped, and for the reasons under "Changed tests".
+
+**What the tester of this fix found.**
+
+| Failure | Fix | Test |
+|---|---|---|
+| A gateway of 0.3.0 offered a step that an upgraded scheduler no longer permits, which turned every `deadline_unreachable` into `busy` | That step's refusal counts only if no offered step is permitted | `tests/operations/test_upgrade_with_outdated_steps.py`, which needs the released binary |
+| A document that no step covers was embedded for 15 s, and refused as `busy` three times, before its 400 | A prompt that exceeds the context limit by more than any step covers is not analysed | `test_document_that_no_step_covers_is_rejected_without_embeddings` |

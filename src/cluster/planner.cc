@@ -95,8 +95,10 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
     return MakeRefusal(ErrorCode::kInvalidArgument, {}, "the prompt has no tokens");
   }
   if (!request.selection_step.empty() && !FindSelectionStep(settings_, request)) {
-    return MakeRefusal(ErrorCode::kBusy, kMinRetryAfter,
-                       "the cluster's selection floor or calibration has just changed");
+    auto refusal = MakeRefusal(ErrorCode::kBusy, kMinRetryAfter,
+                               "the cluster's selection floor or calibration has just changed");
+    refusal.error().is_step_unpermitted = true;
+    return refusal;
   }
   const bool is_urgent = request.is_urgent || HasShortTasks(view, token_count);
   const auto list_nodes = [&](const ClusterView& source) {

@@ -77,7 +77,8 @@ struct Refusal {
   // kLimitExceeded if the request exceeds the memory budgets of the idle cluster.
   Error error;
   Duration retry_after{0};
-  Duration suggested_deadline{0};  // Set with kDeadlineUnreachable.
+  Duration suggested_deadline{0};    // Set with kDeadlineUnreachable.
+  bool is_step_unpermitted = false;  // The request's selection step is unknown or below the floor.
 };
 
 // A request that waits behind others must meet its deadline even if it takes this many times its

@@ -19,14 +19,14 @@ SUPPLY_AGREEMENT = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
 LAW_QUESTION = "Which state's law governs this contract?"
 
 
-def create_cluster(directory):
+def create_cluster(directory, scored_token_count=50000):
     model = json.loads(run_seqsplit("model", "--model", MODEL).stdout)
     task = {"task": "lookup", "question_count": 100, "whole_document_score": 1}
     steps = [
         {
             "name": f"passages-{share}",
             "share": share,
-            "prompt_token_count": 50000,
+            "prompt_token_count": scored_token_count,
             "compression_name": "lossless",
             "score": score,
             "tasks": [{**task, "score": score}],

@@ -13,14 +13,23 @@ from local_cluster import wait_until
 
 from answers.test_passages import build_question, create_cluster
 
+SENTENCE = "The Buyer shall pay the invoice for order {} within thirty days of its receipt.\n\n"
+LONG_DOCUMENT = "".join(map(SENTENCE.format, range(10_000)))
 
-def test_refusal_does_not_wait_for_the_embeddings(tmp_path):
-    sentence = "The Buyer shall pay the invoice for order {} within thirty days of its receipt.\n\n"
-    document = "".join(map(sentence.format, range(10_000)))
+
+def test_document_that_no_step_covers_is_rejected_without_embeddings(tmp_path):
     with create_cluster(tmp_path) as cluster:
         node = cluster.nodes[0]
+        error = node.request_json(CHAT_PATH, build_question(LONG_DOCUMENT), 400)["error"]
+        assert error["code"] == "context_length_exceeded"
+        assert node.request_json("/v1/cluster").get("embedding_cache_bytes", 0) == 0
+
+
+def test_refusal_does_not_wait_for_the_embeddings(tmp_path):
+    with create_cluster(tmp_path, scored_token_count=len(LONG_DOCUMENT)) as cluster:
+        node = cluster.nodes[0]
         wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"), 300)
-        body = build_question(document, deadline_ms=1000)
+        body = build_question(LONG_DOCUMENT, deadline_ms=1000)
         error = node.request_json(CHAT_PATH, body, expected_status=503)["error"]
         assert error["code"] == "busy"
         # The whole document's embeddings would fill the cache's 128 MB.

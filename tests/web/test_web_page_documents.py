@@ -64,7 +64,7 @@ def test_every_document_reaches_the_model_and_has_its_own_pages(cluster, page, s
     page.browser.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
     page.find(".export").click()
     export_path = tmp_path / "lease answers.html"
-    wait_until(export_path.exists)
+    wait_until(lambda: export_path.exists() and export_path.stat().st_size > 0)
     for expected in ("Compare all three.", "amendment.pdf, page 2", "random:tiny", "Deleted after"):
         assert expected in export_path.read_text()
 
@@ -107,7 +107,7 @@ def test_page_and_export_show_where_each_citation_is(page, staff_key, tmp_path):
     page.browser.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
     page.find(".export").click()
     export_path = tmp_path / "harlow answers.html"
-    wait_until(export_path.exists)
+    wait_until(lambda: export_path.exists() and export_path.stat().st_size > 0)
     wait_until(lambda: expected in re.sub("<[^>]*>", "", export_path.read_text()))
 
 

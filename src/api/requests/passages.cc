@@ -119,6 +119,12 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
     if (!steps.empty()) list.selection_obstacle = DescribeSelectability(Selectability::kNoDocument);
     return list;
   }
+  // What is no document is kept whole. So such a prompt exceeds the context limit under every step.
+  const int64_t excess_count = std::ssize(prompt) - services.settings.context_token_limit;
+  const auto is_exceeded = [&](const SelectionStep& step) {
+    return excess_count > GetDocumentTokenLimit(step);
+  };
+  if (excess_count > 0 && std::ranges::all_of(steps, is_exceeded)) return list;
   const auto selector = services.settings.selection->GetSelector();
   if (!selector) {
     if (!steps.empty()) list.selection_obstacle = selector.error().message;

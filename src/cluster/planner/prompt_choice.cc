@@ -64,8 +64,16 @@ std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const 
                                                   Duration sufficient_time) {
   std::vector<PromptChoice> choices;
   Refusal refusal;
+  // A gateway of another release offers a step that this one does not permit with every request.
+  std::optional<Refusal> step_refusal;
+  bool has_permitted_step = false;
   for (int index = 0; index < std::ssize(variants); ++index) {
     auto proposal = planner.ProposePlan(view, variants[index]);
+    if (!proposal && proposal.error().is_step_unpermitted) {
+      step_refusal = proposal.error();
+      continue;
+    }
+    has_permitted_step |= !variants[index].selection_step.empty();
     if (proposal) {
       choices.push_back({index, *std::move(proposal)});
     } else if (refusal.error.code != ErrorCode::kBusy ||
@@ -73,7 +81,8 @@ std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const 
       refusal = std::move(proposal).error();
     }
   }
-  if (choices.empty()) return std::unexpected(std::move(refusal));
+  if (choices.empty())
+    return std::unexpected(step_refusal && !has_permitted_step ? *step_refusal : refusal);
   // The planner reduces the margin only to avoid a refusal, which a faster variant does as well.
   const auto get_time = [](const PromptChoice& choice) {
     return choice.proposal.predicted_first_token_time;

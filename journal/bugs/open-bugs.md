@@ -35,7 +35,7 @@ An issue without a row here was not attempted for lack of time.
 
 | Issue | Why it has no test |
 |---|---|
-| An archive of 0.3.0 that erases an edited table; two versions, shared caches, colliding keys and removals during a rolling upgrade; the credential names of a person whom 0.3.0 purged; an earlier release's neutral parameter | Each needs the earlier release's program, which CI lacks, or a fixture that it wrote in that state |
+| An archive of 0.3.0 that erases an edited table; two versions, shared caches, colliding keys and removals during a rolling upgrade; the credential names of a person whom 0.3.0 purged; an uploaded table of 0.3.0; an earlier release's neutral parameter | Each needs the earlier release's program, which CI lacks, or a fixture that it wrote in that state |
 | A disabled account in a directory outage; an admin's access; the audit log's names, omitted sign-ins and repeated entries; a faulty worker's tokens before its audit; unchecked quotations of an answer by sections; a matter's fair share | By design, so no other result is specified. An outage must not sign the office out, a client without a key must not fill the log, and an audit before each token would double the work |
 | A `background` request after its 503 | A node that is cut off cannot know the outcome. `tests/api/test_unsafe_retries.py` asserts that the reply says so |
 | A predecessor that replaced its secret after the restore's inputs | It can reach no restored node, which is the case of the replaced majority's test |

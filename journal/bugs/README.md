@@ -2,6 +2,7 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [ThreadSanitizer reported a race in `ContextPrefetcher::SetNodeState`](atomic-shared-pointers-raced.md)
 - [An answer stated a selection score that was not measured for it](selection-score-was-not-measured.md)
 - [Text in a font with blank glyphs was read](blank-glyphs-were-read.md)
 - [A merge erased the temporary directory of one that was just starting](merges-erased-each-others-directory.md)

@@ -4,9 +4,11 @@ Up to eight builds and test runs shared one 32-core host, at a load of 50 to 200
 
 ## What independent testers found in the fixes
 
-Six testers each read a group of fixes and tried them on the real programs. They found 38 bugs, of which about half were regressions from 0.3.0, and four changed tests that had become weaker.
+Six testers each read a group of fixes and tried them on the real programs. They found 39 bugs, of which about half were regressions from 0.3.0. All but three, which concern passage selection, were then fixed, two in part.
 The worst were a `remove` that dropped a last copy, a restore that dropped a live file, a merge that ignored a revoked program key, and PDF labels that moved up a line.
 Every group of fixes had at least two, although its own tests and scripts passed. The cases that a cluster of two releases needs were the most often missed. Their tests need `SEQSPLIT_RELEASED_BINARY`, and are skipped without it.
+
+They also found six changed tests that had become weaker. Three are strict again. In the others, "1.975,50 €" is completed only under the grammar rules of 0.3.0, a page test is given its expected page, and the German request searches a shorter text.
 
 ## Failed runs
 

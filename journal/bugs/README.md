@@ -482,3 +482,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Held uploads made a small cluster refuse every request](held-uploads-took-the-budget.md)
 - [Independent links were measured as a zone](false-zones.md)
 - [Three bugs from an independent test of the library](independent-library-test.md)
+- [One centred label gave other labels the wrong amounts](centered-label-shifted-other-rows.md)

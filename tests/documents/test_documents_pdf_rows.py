@@ -171,6 +171,64 @@ def test_values_follow_a_short_label_at_the_bottom_of_the_last_row():
     assert_row_order(convert(output.getvalue())["text"], rows)
 
 
+def convert_cells(cells):
+    """Draws the lines of each (x, top, lines) in `cells` before those of the next."""
+
+    def paint(canvas):
+        for x, top, lines in cells:
+            for index, line in enumerate(lines):
+                canvas.drawString(x, top - 14 * index, line)
+
+    return convert(draw_pdf(paint))
+
+
+FIRST_ROW = [(72, 700, ["Term"]), (170, 700, ["24 months"])]
+
+
+def test_amount_above_a_label_of_two_lines_without_rules_follows_it():
+    cells = [*FIRST_ROW, (72, 666, ["Liability", "Cap"]), (170, 680, ROWS[2][1])]
+    assert_row_order(convert_cells(cells)["text"], [("Liability", ROWS[2][1])])
+
+
+@pytest.mark.parametrize("heading", ["Per month", "2025", "$000"])
+@pytest.mark.parametrize("last_lines", [[], ["All plus VAT"]])
+def test_single_label_below_a_heading_keeps_its_amount(heading, last_lines):
+    cells = [*FIRST_ROW, (72, 666, ["Rent"]), (170, 680, [heading, "$700", *last_lines])]
+    document = convert_cells(cells)
+    assert any("Rent" in line and "$700" in line for line in document["text"].splitlines())
+    assert "without a label" in str(document["warnings"])
+
+
+def convert_table(cells, style):
+    output = io.BytesIO()
+    SimpleDocTemplate(output).build([Table(cells, style=style, colWidths=140)])
+    return convert(output.getvalue())["text"]
+
+
+@pytest.mark.parametrize("labels", [["Rent"], ["Rent", "Service charge", "Insurance"]])
+def test_centered_label_of_another_row_separates_no_label_from_its_amount(labels):
+    amounts = ["$700", "$80", "$25"][: len(labels)]
+    cells = [
+        ["Tenant", "Jane Roe\n1 High Street\nLondon\nEngland"],
+        ["\n".join(["", *labels]), "\n".join(["Per month", *amounts, "All plus VAT"])],
+        ["Term", "One year"],
+    ]
+    style = [("VALIGN", (0, 0), (-1, -1), "TOP"), ("VALIGN", (0, 0), (-1, 0), "MIDDLE")]
+    style += [(rule, (0, 0), (-1, -1), 0.5, "black") for rule in ["LINEABOVE", "LINEBELOW"]]
+    lines = convert_table(cells, style).splitlines()
+    assert "Tenant" in lines[0]
+    for label, amount in zip(labels, amounts, strict=True):
+        (line,) = (line for line in lines if label in line)
+        assert [other for other in amounts if other in line] == [amount], lines
+
+
+def test_amounts_of_two_columns_follow_a_centered_label_in_a_grid():
+    rows = [("Lighting", ["$520", "$373"]), ("Waste", ["$303", "$726", "$762", "$903", "$920"])]
+    cells = [["Lighting", "$520", "$373"], ["Waste", "$303\n$726\n$762", "$903\n$166\n$920"]]
+    style = [("VALIGN", (0, 0), (-1, -1), "MIDDLE"), ("GRID", (0, 0), (-1, -1), 0.5, "black")]
+    assert_row_order(convert_table([*cells, ["Heat", "$1", "$2"]], style), rows)
+
+
 def read_notes(title_size, first_lines, line_count):
     def paint(canvas):
         first_line = first_lines[canvas.getPageNumber() - 1]

@@ -21,6 +21,7 @@ from documents.test_documents_pdf_layout import (
     draw_tick_between_lines,
     export_watermarks,
 )
+from documents.test_documents_pdf_rows import convert_cells
 from documents.test_documents_pdf_scans import (
     draw_clauses_and_word,
     read_searchable_scan,
@@ -210,24 +211,9 @@ def test_value_above_its_label_in_a_scan_without_rules_follows_it():
 
 
 @mark_known_issue("a label of two capitalized lines has the drawing of two rows below a heading")
-def test_value_above_a_label_of_two_lines_in_a_pdf_without_rules_follows_it():
-    def paint(canvas):
-        cells = [(72, 700, ["Term"]), (170, 700, ["24 months"]), (72, 666, ["Liability", "Cap"])]
-        cells.append((170, 680, ["$250,000", "$1,000,000", "$2,000,000", "$3,000,000"]))
-        for x, top, lines in cells:
-            for index, line in enumerate(lines):
-                canvas.drawString(x, top - 14 * index, line)
-
-    text = convert(draw_pdf(paint))["text"]
-    check_known_issue(text.index("Liability") < text.index("$250,000"), text)
-
-
-@mark_known_issue("a label below a heading has the drawing of one at the bottom of its row")
-def test_single_label_of_a_pdf_stays_below_its_column_heading():
-    def paint(canvas):
-        cells = [(72, 700, "Term"), (170, 700, "24 months"), (72, 656, "Rent")]
-        for x, y, text in [*cells, (170, 670, "Per month"), (170, 656, "$700")]:
-            canvas.drawString(x, y, text)
-
-    text = convert(draw_pdf(paint))["text"]
-    check_known_issue(text.index("Per month") < text.index("Rent"), text)
+def test_text_above_a_label_of_two_lines_in_a_pdf_follows_it():
+    cells = [(72, 700, ["Term"]), (170, 700, ["24 months"]), (72, 666, ["Notice", "Address"])]
+    document = convert_cells([*cells, (170, 680, ["Jane Roe", "1 High Street", "London"])])
+    assert "without a label" in str(document["warnings"])
+    text = document["text"]
+    check_known_issue(text.index("Notice") < text.index("Jane Roe"), text)

@@ -50,6 +50,7 @@ struct Word {
   int draw_index = 0;         // The same for all words if the order of drawing is unknown.
   int text_object_index = 0;  // Of its first glyph. See PdfGlyph.
   int table_cell_id = 0;      // See PdfGlyph.
+  int joined_row_id = 0;      // If not 0, the words of a page with this ID are one table row.
   bool starts_cell = false;   // Set only after a gap that is too narrow to show it.
   bool has_space_after = false;
   double typed_space_width = 0;  // Of the space characters after it.

@@ -74,7 +74,7 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   std::vector<PageContent*> main_contents;
   std::set<int> ambiguous_page_numbers;
   std::vector<RuledTable> tables;
-  std::vector<int> divided_page_numbers, unpaired_page_numbers;
+  std::vector<int> divided_page_numbers, unpaired_page_numbers, ambiguous_label_page_numbers;
   for (std::vector<PageContent>& page : pages) {
     if (page.empty()) page.emplace_back();
     main_contents.push_back(page.data());
@@ -102,7 +102,8 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
     for (const std::string& line : running_lines[page_index].before_body)
       sequence.AddSideText(line);
     FormatTaggedTables(*main_contents[page_index]);
-    RaiseRowLabels(*main_contents[page_index]);
+    if (RaiseRowLabels(*main_contents[page_index]))
+      ambiguous_label_page_numbers.push_back(static_cast<int>(page_index) + 1);
     const std::vector<TextLine> lines =
         OrderLines(std::move(main_contents[page_index]->words), open_table_columns);
     AddPageLines(sequence, lines);
@@ -136,6 +137,10 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
   AddPageWarning(document,
                  "Values lie between two table headings, and may belong to either, on these pages",
                  unpaired_page_numbers);
+  AddPageWarning(document,
+                 "A table line without a label may be a heading, or belong to the label below it, "
+                 "on these pages",
+                 ambiguous_label_page_numbers);
   return sequence.FormatText();
 }
 

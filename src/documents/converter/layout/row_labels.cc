@@ -68,10 +68,11 @@ bool HasSeveralFields(const Cell& label) {
                      [](const TextRow& line) { return line.back().text.ends_with(':'); });
 }
 
-// Returns whether the lines of `label` can be the labels of several rows, below a heading that is
-// the first line of `values`.
-bool CanBeRowsBelowHeading(const Cell& label, const Cell& values) {
+// Returns whether the lines of `label` can be the labels of the lines of `values` beside them.
+bool CanLabelSingleLines(const Cell& label, const Cell& values) {
   if (HasSeveralFields(label)) return true;
+  const std::vector<double> offsets = ListValueOffsets(label, values);
+  if (label.size() == 1) return !offsets.empty();
   const bool has_full_lines = HasFullLines(label, values);
   const auto is_continuation = [](const TextRow& line) { return StartsInLowerCase(line); };
   if (has_full_lines && std::all_of(label.begin() + 1, label.end(), is_continuation)) return false;
@@ -79,10 +80,27 @@ bool CanBeRowsBelowHeading(const Cell& label, const Cell& values) {
     constexpr double kMaxOffsetDifference = 1;
     return std::abs(first - second) < kMaxOffsetDifference;
   };
-  const std::vector<double> offsets = ListValueOffsets(label, values);
   // The other rows can lack a value.
   if (offsets.size() == 1) return !has_full_lines && are_equal(offsets[0], 0);
   return std::ranges::adjacent_find(offsets, are_equal) != offsets.end();
+}
+
+// Returns whether the first line of `values` is no heading: a sentence or a list of amounts
+// continues it.
+bool StartsWithValue(const Cell& values) {
+  const std::optional<std::string> unit = ParseAmountUnit(values[0]);
+  return IsWrappedParagraph(values) ||
+         (unit && std::any_of(values.begin() + 1, values.end(),
+                              [&](const TextRow& line) { return ParseAmountUnit(line) == unit; }));
+}
+
+// Returns whether `label` and the line beside it resemble a field below a heading.
+bool ResemblesField(const Cell& label, const Cell& values) {
+  if (label.back().back().text.ends_with(':')) return true;
+  return !ParseAmountUnit(values[0]) && std::ranges::any_of(values, [&](const TextRow& line) {
+    return !IsBelow(label[0][0], line[0]) && !IsBelow(line[0], label[0][0]) &&
+           ParseAmountUnit(line);
+  });
 }
 
 enum class LabelAlignment : uint8_t { kOther, kMiddle, kBottom };
@@ -120,17 +138,19 @@ bool EndsWithRow(std::span<Word* const> earlier_words, const Word& label_word,
   return false;
 }
 
-// A label and the values that are drawn after it, as indexes of words in the order of drawing.
-struct DrawnRow {
-  size_t label_begin, values_begin, values_end;
-  bool can_be_below_heading;  // The first line of the values can be the heading of their column.
+// A label that starts below the first line of the values beside it.
+struct LabeledRow {
+  std::vector<Word*> label_words, value_words;
+  bool is_in_table = false;  // Another row adjoins it.
+  Cell label = GroupLines(label_words), values = GroupLines(value_words);
+  LabelAlignment alignment = ClassifyAlignment(label, values);
 };
 
-// A producer that draws a cell at a time moves up from such a label to the first value. Returns the
-// number of labels that were raised.
-size_t RaiseByDrawOrder(std::vector<Word*> words) {
+// A producer that draws a cell at a time moves up from such a label to the first value.
+std::vector<LabeledRow> FindRowsByDrawOrder(std::vector<Word*> words) {
   std::ranges::stable_sort(words, {}, &Word::draw_index);
-  std::vector<DrawnRow> rows;
+  std::vector<LabeledRow> rows;
+  size_t previous_end = 0;
   for (size_t index = 1; index < words.size(); ++index) {
     const Word &last = *words[index - 1], &first_value = *words[index];
     if (last.draw_index == first_value.draw_index || !IsBelow(last, first_value)) continue;
@@ -155,9 +175,7 @@ size_t RaiseByDrawOrder(std::vector<Word*> words) {
     const std::span value_words(later_words.begin(),
                                 std::ranges::find_if_not(later_words, is_beside_label));
     const Cell label = GroupLines(label_words), values = GroupLines(value_words);
-    if (values.empty() || IsBelow(label.back()[0], values.back()[0]) ||
-        CanBeRowsBelowHeading(label, values))
-      continue;
+    if (values.empty() || IsBelow(label.back()[0], values.back()[0])) continue;
     // Other text above the label shows that it is a line of a column.
     Rectangle area = GetBounds(label);
     area.bottom = area.top;
@@ -165,31 +183,20 @@ size_t RaiseByDrawOrder(std::vector<Word*> words) {
     if (std::ranges::any_of(words,
                             [&](const Word* word) { return area.ContainsCenter(word->box); }))
       continue;
-    const bool can_be_below_heading =
-        ClassifyAlignment(label, values) != LabelAlignment::kMiddle &&
-        !ListValueOffsets(label, values).empty() &&
-        !EndsWithRow(std::span(words).first(begin), last, is_right_to_left);
-    rows.push_back({begin, index, index + value_words.size(), can_be_below_heading});
+    const bool follows_row = !rows.empty() && previous_end == begin;
+    if (follows_row) rows.back().is_in_table = true;
+    rows.push_back(
+        {{label_words.begin(), label_words.end()},
+         {value_words.begin(), value_words.end()},
+         follows_row || EndsWithRow(std::span(words).first(begin), last, is_right_to_left)});
+    previous_end = index + value_words.size();
   }
-  size_t raised_count = 0;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const DrawnRow& row = rows[index];
-    const bool has_adjacent_row =
-        (index > 0 && rows[index - 1].values_end == row.label_begin) ||
-        (index + 1 < rows.size() && rows[index + 1].label_begin == row.values_end);
-    if (!row.can_be_below_heading || has_adjacent_row) {
-      RaiseWords(std::span(words).subspan(row.label_begin, row.values_begin - row.label_begin),
-                 words[row.values_begin]->GetLineBaseline());
-      ++raised_count;
-    }
-  }
-  return raised_count;
+  return rows;
 }
 
 // The words between two rules, which can also enclose several rows.
 struct Band {
   std::span<Word*> first_column, other_columns;
-  LabelAlignment printed_alignment = LabelAlignment::kOther;
 };
 
 Band SplitFirstColumn(std::span<Word*> words) {
@@ -199,12 +206,7 @@ Band SplitFirstColumn(std::span<Word*> words) {
        count < words.size() && !IsInEarlierColumn(*rightmost, *words[count], false); ++count) {
     if (words[count]->box.right > rightmost->box.right) rightmost = words[count];
   }
-  Band band{words.first(count), words.subspan(count)};
-  if (count < words.size() && count <= kMaxLabelWordCount) {
-    band.printed_alignment =
-        ClassifyAlignment(GroupLines(band.first_column), GroupLines(band.other_columns));
-  }
-  return band;
+  return {words.first(count), words.subspan(count)};
 }
 
 // Reorders `words`, to which the result refers.
@@ -228,40 +230,97 @@ std::vector<Band> SplitBands(std::span<Word*> words, const PageContent& content)
   return bands;
 }
 
-// Raises the labels of `table`, which is adjacent bands with columns. A scan has no order of
-// drawing. A label that has a second reading moves only if others show the table's alignment.
-// `raised_count` is the result of RaiseByDrawOrder for the page.
-void RaiseByRules(std::span<const Band> table, size_t raised_count) {
-  std::set<LabelAlignment> raised_alignments;
-  for (const Band& band : table) {
-    if (band.printed_alignment == LabelAlignment::kOther) continue;
-    const Cell label = GroupLines(band.first_column), values = GroupLines(band.other_columns);
-    if (!IsBelow(label[0][0], values[0][0]) || (band.printed_alignment == LabelAlignment::kMiddle &&
-                                                !CanBeRowsBelowHeading(label, values)))
-      raised_alignments.insert(band.printed_alignment);
+// Adds the rows that rules delimit, unless `rows` has their label. A scan has no order of drawing.
+void AddRowsByRules(PageContent& content, std::vector<LabeledRow>& rows) {
+  std::set<const Word*> label_words;
+  for (const LabeledRow& row : rows)
+    label_words.insert(row.label_words.begin(), row.label_words.end());
+  std::vector<Word*> words = ListWords(content);
+  const std::vector<Band> bands = SplitBands(words, content);
+  const auto has_columns = [&](size_t index) {
+    return index < bands.size() && !bands[index].other_columns.empty();
+  };
+  for (size_t index = 0; index < bands.size(); ++index) {
+    const auto& [label, values] = bands[index];
+    // A single band can be a title page, with centered lines around one at the left.
+    if (!has_columns(index) || !(has_columns(index - 1) || has_columns(index + 1)) ||
+        label.size() > kMaxLabelWordCount ||
+        std::ranges::any_of(label, [&](const Word* word) { return label_words.contains(word); }))
+      continue;
+    LabeledRow row{{label.begin(), label.end()}, {values.begin(), values.end()}, true};
+    if (row.alignment != LabelAlignment::kOther) rows.push_back(std::move(row));
   }
-  // One label at the bottom of its band can be below a heading itself.
-  if (raised_count < 2) raised_alignments.erase(LabelAlignment::kBottom);
-  for (const Band& band : table) {
-    if (raised_alignments.contains(band.printed_alignment) &&
-        !HasSeveralFields(GroupLines(band.first_column)))
-      RaiseWords(band.first_column, GroupLines(band.other_columns)[0][0].GetLineBaseline());
+}
+
+// Returns whether one of `words`, such as a label that has moved, is where that of `row` would
+// move.
+bool IsDestinationOccupied(const LabeledRow& row, std::span<const Word> words) {
+  const Rectangle label_box = GetBounds(row.label), line_box = GetBounds(row.values[0]);
+  const Rectangle area{label_box.left, line_box.top, label_box.right, line_box.bottom};
+  return std::ranges::any_of(words, [&](const Word& word) {
+    const Rectangle overlap = area.GetIntersection(word.box);
+    return overlap.GetArea() > 0 && std::ranges::count(row.label_words, &word) == 0;
+  });
+}
+
+enum class RowAction : uint8_t {
+  kKeep,
+  kRaise,
+  kJoin,  // Also makes the values one cell, which is true even if their first line is a heading.
+};
+
+// `is_usual_alignment` is whether another row of the page shows that labels have the alignment of
+// `row`.
+RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
+  using enum RowAction;
+  const Cell &label = row.label, &values = row.values;
+  if (!CanLabelSingleLines(label, values)) return kRaise;
+  if (HasSeveralFields(label)) return kKeep;
+  const bool is_centered = row.alignment == LabelAlignment::kMiddle;
+  // Joining would separate the values of each line.
+  const bool has_inner_rows = std::ranges::count_if(values, [](const TextRow& line) {
+                                return SplitRow(line, 2).size() > 1;
+                              }) > 1;
+  if (StartsWithValue(values)) {
+    // One label at the bottom can be that of a total.
+    if (has_inner_rows) return is_centered || is_usual_alignment ? kRaise : kKeep;
+    return label.size() == 1 || is_usual_alignment || values.size() > label.size() + 1 ? kJoin
+                                                                                       : kKeep;
   }
+  if (label.size() > 1 || has_inner_rows || !(row.is_in_table || is_centered)) return kKeep;
+  return is_usual_alignment || !ResemblesField(label, values) ? kJoin : kKeep;
 }
 
 }  // namespace
 
-void RaiseRowLabels(PageContent& content) {
-  std::vector<Word*> words = ListWords(content);
-  const std::vector<Band> bands = SplitBands(words, content);
-  const size_t raised_count = RaiseByDrawOrder(ListWords(content));
-  const auto has_columns = [](const Band& band) { return !band.other_columns.empty(); };
-  for (auto begin = bands.begin(); begin != bands.end();) {
-    const auto end = std::find_if_not(begin, bands.end(), has_columns);
-    // A single band can be a title page, with centered lines around one at the left.
-    if (end - begin > 1) RaiseByRules({begin, end}, raised_count);
-    begin = std::find_if(end, bands.end(), has_columns);
+bool RaiseRowLabels(PageContent& content) {
+  std::vector<LabeledRow> rows = FindRowsByDrawOrder(ListWords(content));
+  AddRowsByRules(content, rows);
+  std::multiset<LabelAlignment> alignments;
+  const auto shows_alignment = [](const LabeledRow& row) {
+    return !CanLabelSingleLines(row.label, row.values) || StartsWithValue(row.values);
+  };
+  for (const LabeledRow& row : rows) {
+    if (shows_alignment(row)) alignments.insert(row.alignment);
   }
+  bool has_ambiguous_label = false;
+  int joined_row_count = 0;
+  for (const LabeledRow& row : rows) {
+    if (IsDestinationOccupied(row, content.words)) continue;
+    const RowAction action =
+        ChooseAction(row, alignments.count(row.alignment) > size_t{shows_alignment(row)});
+    if (action == RowAction::kKeep) {
+      has_ambiguous_label |= row.is_in_table && !HasSeveralFields(row.label);
+      continue;
+    }
+    RaiseWords(row.label_words, row.values[0][0].GetLineBaseline());
+    if (action != RowAction::kJoin) continue;
+    ++joined_row_count;
+    for (const auto* words : {&row.label_words, &row.value_words}) {
+      for (Word* word : *words) word->joined_row_id = joined_row_count;
+    }
+  }
+  return has_ambiguous_label;
 }
 
 }  // namespace seqsplit

@@ -6,6 +6,7 @@ namespace seqsplit {
 
 // Moves the label of each table row up to the row's first line, if it is at the middle or bottom of
 // its cell. The values above its baseline would otherwise follow the previous row's label.
-void RaiseRowLabels(PageContent& content);
+// Returns whether a label stays because the lines above it can also be a column's heading.
+bool RaiseRowLabels(PageContent& content);
 
 }  // namespace seqsplit

@@ -5,6 +5,7 @@
 
 #include <cctype>
 #include <climits>
+#include <regex>
 
 #include "documents/converter/layout/paragraphs.h"
 #include "documents/converter/symbol_fonts.h"
@@ -28,6 +29,17 @@ bool IsValue(std::span<const Word> phrase) {
   return IsNumber(phrase) ||
          (phrase.size() == 2 &&
           (IsNumber(phrase.first(1)) || (IsCurrencyCode(phrase) && IsNumber(phrase.last(1)))));
+}
+
+std::optional<std::string> ParseAmountUnit(const TextRow& line) {
+  static const std::regex kAmount(R"((?!(?:19|20)\d\d$|\D*000\D*$)(\D*)\d[\d,.' ]*(\D*))");
+  constexpr size_t kMaxAmountBytes = 32;
+  const std::span<const Word> phrase = SplitRow(line, 2).back();
+  const std::string text = FormatWords(phrase);
+  std::smatch match;
+  if (!IsValue(phrase) || text.size() > kMaxAmountBytes || !std::regex_match(text, match, kAmount))
+    return std::nullopt;
+  return match.str(1) + match.str(2);
 }
 
 bool IsCurrencySign(std::span<const Word> phrase) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,6 +18,10 @@ bool IsNumber(std::span<const Word> phrase);
 
 // Returns whether `phrase` is a number with at most a unit, such as "5 days" or "USD 20".
 bool IsValue(std::span<const Word> phrase);
+
+// Returns the text around the number that is the last phrase of `line`, such as "$" or " days".
+// Returns no value for other text, and for the numbers of headings: a year, or the "000" of a unit.
+std::optional<std::string> ParseAmountUnit(const TextRow& line);
 
 // Returns whether `phrase` starts with three capitals, such as "USD".
 bool IsCurrencyCode(std::span<const Word> phrase);

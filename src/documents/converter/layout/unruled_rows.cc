@@ -35,6 +35,21 @@ bool IsOneRow(std::span<const CellLine> lines) {
          (std::ranges::none_of(cells, HasSeveralValues) && std::ranges::all_of(cells, is_one_cell));
 }
 
+// Returns whether the first column starts below an amount, but is drawn before it, as a label at
+// the middle or bottom of its cell is.
+bool HasLoweredLabel(std::span<const CellLine> lines) {
+  const auto label =
+      std::ranges::find_if(lines, [](const CellLine& line) { return !line[0].empty(); });
+  const auto is_amount = [](const TextRow& cell) { return !cell.empty() && ParseAmountUnit(cell); };
+  return label != lines.end() && label != lines.begin() &&
+         std::ranges::any_of(lines[0], is_amount) &&
+         label->front()[0].draw_index < GetDrawRange(lines[0]).first &&
+         std::ranges::count_if(
+             lines, [](const CellLine& line) { return line[0].empty(); }) +
+                 2 >=
+             std::ssize(lines);
+}
+
 // Returns whether the text of `cell` can continue that of `previous`, the line above it.
 bool CanContinueCell(const TextRow& previous, const TextRow& cell, double cell_width) {
   if (previous.empty() || cell.empty()) return false;
@@ -48,7 +63,8 @@ bool CanContinueCell(const TextRow& previous, const TextRow& cell, double cell_w
 std::vector<size_t> FindRowStarts(std::span<const CellLine> lines,
                                   std::span<const double> cell_widths, bool is_only_body) {
   std::vector<size_t> starts = {0};
-  if (cell_widths.size() < 2 || lines.size() < 2 || IsOneRow(lines)) return starts;
+  if (cell_widths.size() < 2 || lines.size() < 2 || IsOneRow(lines) || HasLoweredLabel(lines))
+    return starts;
   if (is_only_body && std::ranges::count_if(lines, HasLabeledNumber) >= 2) {
     starts.resize(lines.size());
     std::iota(starts.begin(), starts.end(), 0);

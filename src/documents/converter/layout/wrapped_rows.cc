@@ -94,6 +94,14 @@ std::vector<CellRow> JoinGroups(const std::vector<std::span<const CellRow>>& gro
   return rows;
 }
 
+std::vector<CellRow> JoinByRowId(std::span<const CellRow> lines) {
+  const auto get_id = [&](size_t index) { return lines[index][0][0][0].joined_row_id; };
+  const auto groups = SplitRows(lines, [&](size_t index) {
+    return get_id(index) == 0 || get_id(index) != get_id(index - 1);
+  });
+  return JoinGroups(groups, [](const CellRow&) { return true; });
+}
+
 // Most producers draw a cell at a time, so the lines of a row interleave in the order of drawing.
 // So do all lines of a table that is drawn a column at a time, apart from its headings.
 std::vector<CellRow> JoinByDrawOrder(std::span<const CellRow> lines) {
@@ -164,7 +172,7 @@ bool AppendContinuation(CellRow& row, const CellRow& next) {
 
 std::vector<CellRow> JoinWrappedRows(std::span<const CellRow> lines) {
   std::vector<CellRow> rows;
-  for (CellRow& row : JoinBySpacing(JoinByDrawOrder(lines))) {
+  for (CellRow& row : JoinBySpacing(JoinByDrawOrder(JoinByRowId(lines)))) {
     if (rows.empty() || !AppendContinuation(rows.back(), row)) rows.push_back(std::move(row));
   }
   return rows;

@@ -1,0 +1,38 @@
+# One centred label gave other labels the wrong amounts
+
+**Found by** the tester of the last repairs, before the release.
+
+**Symptom.** In a ruled table with one centred label, a later row read `Rent | Per month` and `Service charge | $700`. A single label below a column heading moved up to that heading too. 0.3.0 reads both right.
+
+**Cause.** [The fix for centred labels](values-preceded-their-label.md) moved a label whenever another row suggested its alignment. Alignment belongs to a cell, and a moved label claims the line that it lands on.
+
+**Fix.** The order of drawing and the rules now only find candidates, and one function decides:
+
+| The label | Result |
+|---|---|
+| Is on no value's baseline, or wraps before lower-case words | It moves up |
+| Is beside amounts that start with an amount, or beside one paragraph | One row, with all values in one cell |
+| Is one line beside text, or has the alignment of the page's other labels | The same |
+| Otherwise | The printed lines, as in 0.3.0, with a warning |
+
+One cell is what the Word file gives for both readings, so wrong evidence no longer makes a false pair. Values in several columns keep their lines.
+The corpus also showed that a full grid was divided above a centred label if it had two columns of amounts, in 0.3.0 too. That is fixed.
+
+**Result.** 900 generated tables from LibreOffice and ReportLab, with random alignments by row, rules, spacing, widths, wrapped labels and one or two columns of values. The seed was not used for the rules.
+A table is right if each value follows its own label, and is on that label's line where the author typed it so.
+
+| Tables | Count | 0.3.0 | Before | After | Right in 0.3.0, and wrong before and after |
+|---|---|---|---|---|---|
+| Several values for a label | 303 | 184 | 259 | 280 | 0 and 0 |
+| Labels below a heading | 314 | 217 | 126 | 217 | 91 and 0 |
+| Both | 283 | 160 | 134 | 210 | 47 and 0 |
+
+Most of the others are grids whose cells have several typed lines, which read as one row, as in the Word file. Of 32 sample and public files, one changed, in a chart's legend.
+
+**Failed attempt.** The first version moved a chart's axis label onto the one above it, which read "21". A label no longer moves onto other text.
+
+**Cost.** Twelve tables that were right before now read as in 0.3.0. A correct table with labels below a heading has the warning.
+
+**A wrong test.** The expected failure for a single label required the heading before the label. 0.3.0 fails it too, with `| Rent | Per month $700 |`. Its replacement requires the amount on the label's line, for three headings.
+
+**Tests.** `test_centered_label_of_another_row_separates_no_label_from_its_amount` and its neighbours in `tests/documents/test_documents_pdf_rows.py`.

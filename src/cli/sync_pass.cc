@@ -18,8 +18,8 @@ using nlohmann::json;
 
 // These names are stored, so they never change.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SyncSource, id, directory, path, previous_path,
-                                                source_id, volume_id, anchor_path, anchor_id,
-                                                mount_point)
+                                                source_id, volume_id, medium_id, anchor_path,
+                                                anchor_id, mount_point)
 
 namespace {
 
@@ -83,6 +83,10 @@ const char* DescribeKeepReason(KeepReason reason) {
     case KeepReason::kOtherVolume:
       return "that were synced from another drive or computer with the same path; delete them in "
              "the matter if they are obsolete";
+    case KeepReason::kOtherMedium:
+      return "that were synced before the drive was last attached or mounted, because this one can "
+             "be a clone or another FUSE file system; delete them in the matter if they are "
+             "obsolete";
     case KeepReason::kUnknownVolume:
       return "whose drive release 0.3.0 did not identify; delete them in the matter if they are "
              "obsolete";
@@ -93,6 +97,9 @@ const char* DescribeKeepReason(KeepReason reason) {
     case KeepReason::kOtherEncoding:
       return "in another encoding than --encoding, because an upload or another synced directory "
              "also has them; delete them in the matter to convert them again";
+    case KeepReason::kSuccessorInOtherEncoding:
+      return "that have moved to a path at which the matter has them in another encoding; delete "
+             "the version with the wrong text in the matter";
     case KeepReason::kOtherSource:
       break;
   }
@@ -182,7 +189,8 @@ LocalFile DirectorySync::HashFile(const fs::path& path, const FileVersion& versi
   hashed = {path, version, {.byte_count = version.byte_count}};
   if (const Result<std::string> bytes = ReadVersion(path, version)) {
     hashed.file.sha256 = EncodeHex(ComputeSha256(*bytes));
-    if (DependsOnTextEncoding(*bytes)) hashed.file.text_encoding = options_.text_encoding;
+    hashed.file.depends_on_encoding = DependsOnTextEncoding(*bytes);
+    if (hashed.file.depends_on_encoding) hashed.file.text_encoding = options_.text_encoding;
   } else {
     ReportFailure(EncodePath(path), bytes.error());
   }

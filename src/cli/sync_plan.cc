@@ -25,7 +25,7 @@ std::string GetFileName(const std::string& path) { return path.substr(path.rfind
 bool HasText(const StoredFile& file) { return file.error_code.empty(); }
 
 // How the directory that is at a source's path now relates to the one from which it was synced.
-enum class Origin : uint8_t { kOtherVolume, kUnknownVolume, kOtherAnchor, kSame };
+enum class Origin : uint8_t { kOtherVolume, kOtherMedium, kUnknownVolume, kOtherAnchor, kSame };
 
 class SyncPlanner {
  public:
@@ -77,6 +77,8 @@ class SyncPlanner {
     const Volume& volume = GetVolume(file.path);
     if (source.mount_point.empty()) {
       if (source.volume_id != volume.id) return Origin::kOtherVolume;
+      if (!source.medium_id.empty() && source.medium_id != volume.medium_id)
+        return Origin::kOtherMedium;
       return source.anchor_id == volume.anchor_id ? Origin::kSame : Origin::kOtherAnchor;
     }
     const Volume& root = local_.volumes.at("");
@@ -163,6 +165,7 @@ class SyncPlanner {
     source.directory = local_.path;
     source.path = path;
     source.volume_id = volume.id;
+    source.medium_id = volume.medium_id;
     source.anchor_path = volume.anchor_path;
     source.anchor_id = volume.anchor_id;
     source.mount_point.clear();
@@ -236,6 +239,15 @@ class SyncPlanner {
     plan_.removals.push_back({&file, replacement != nullptr ? replacement->id : ""});
   }
 
+  // True if `successor` has the bytes of `file`, in an encoding that this sync has not selected.
+  bool CanChangeText(const StoredFile& file, const StoredFile& successor) const {
+    const LocalFile& local_file = local_.files.at(successor.path);
+    if (!local_file.depends_on_encoding || !HasText(file) ||
+        file.text_encoding == successor.text_encoding)
+      return false;
+    return local_file.text_encoding.empty() || local_file.text_encoding != successor.text_encoding;
+  }
+
   // `current` is the file at its path, and `successor` its copy at the path to which it has moved.
   std::optional<KeepReason> FindKeepReason(const StoredFile& file, const StoredFile* current,
                                            const StoredFile* successor) const {
@@ -246,6 +258,8 @@ class SyncPlanner {
       return KeepReason::kUnreadSuccessor;
     const SyncSource& source = *file.source;
     const Origin origin = GetOrigin(file);
+    if (successor != nullptr && CanChangeText(file, *successor))
+      return KeepReason::kSuccessorInOtherEncoding;
     if (successor != nullptr && CanHaveMoved(file, successor->path)) return std::nullopt;
     const bool is_present = present_source_ids_.contains(source.source_id);
     if (origin == Origin::kOtherVolume) {
@@ -254,6 +268,7 @@ class SyncPlanner {
       // The link or mount point itself is gone.
       return prunes_ ? std::nullopt : std::optional(KeepReason::kEmptyDirectory);
     }
+    if (origin == Origin::kOtherMedium) return KeepReason::kOtherMedium;
     if (origin == Origin::kUnknownVolume) return KeepReason::kUnknownVolume;
     if (!is_present) return KeepReason::kNoSyncedFile;
     if (origin == Origin::kOtherAnchor && !prunes_) return KeepReason::kReplacedDirectory;

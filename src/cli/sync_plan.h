@@ -22,6 +22,7 @@ struct SyncSource {
   // As in Volume. A source from release 0.3.0 has only `mount_point`, and as its `volume_id` the
   // `legacy_id` of `directory`.
   std::string volume_id;
+  std::string medium_id;  // Empty in a source that was stored without one.
   std::string anchor_path;
   std::string anchor_id;
   std::string mount_point;
@@ -45,6 +46,7 @@ struct LocalFile {
   // Empty for a file that was not read, and for a directory that could not be listed.
   std::string sha256;
   uintmax_t byte_count = 0;
+  bool depends_on_encoding = false;
   std::string text_encoding;   // The one that its conversion has to use, or empty for any.
   bool was_converted = false;  // This process has uploaded this version.
 };
@@ -73,10 +75,12 @@ enum class KeepReason : uint8_t {
   kReplacedDirectory,
   kNoSyncedFile,
   kOtherVolume,
+  kOtherMedium,
   kUnknownVolume,
   kUnreadSuccessor,
   kNotSynced,
   kOtherEncoding,
+  kSuccessorInOtherEncoding,
   kOtherSource,
 };
 

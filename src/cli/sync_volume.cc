@@ -1,6 +1,5 @@
 #include "cli/sync_volume.h"
 
-#include <fcntl.h>
 #include <mntent.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -14,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "cli/sync_medium.h"
 #include "http_client/http_client.h"
 #include "tokenizer/utf8.h"
 
@@ -65,22 +65,6 @@ std::string IdentifyBlockDevice(const std::string& device_path) {
   return image_path;
 }
 
-std::string IdentifyDirectory(const fs::path& directory, const std::string& file_system_type) {
-  struct statx status{};
-  if (statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return "";
-  // These can assign other inode numbers at each mount.
-  const bool has_stable_inodes = !file_system_type.starts_with("fuse") &&
-                                 !file_system_type.ends_with("fat") && file_system_type != "cifs";
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return fmt::format("{}/{}.{}", has_stable_inodes ? status.stx_ino : 0, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec);
-}
-
-struct Mount {
-  std::string source;
-  std::string type;
-};
-
 using MountTable = std::map<fs::path, Mount>;  // By mount point.
 
 MountTable ReadMountTable() {
@@ -89,7 +73,7 @@ MountTable ReadMountTable() {
   mntent entry{};
   std::array<char, 16384> buffer{};
   while (table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr)
-    mounts[entry.mnt_dir] = {entry.mnt_fsname, entry.mnt_type};
+    mounts[entry.mnt_dir] = {entry.mnt_dir, entry.mnt_fsname, entry.mnt_type};
   return mounts;
 }
 
@@ -99,7 +83,10 @@ Volume IdentifyVolume(const MountTable& mounts, const fs::path& directory,
   const fs::path anchor = fs::canonical(directory / anchor_path, ignored_error);
   fs::path path = anchor;
   while (path.has_relative_path() && !mounts.contains(path)) path = path.parent_path();
-  const Mount mount = mounts.contains(path) ? mounts.at(path) : Mount();
+  const auto find_mount = [&](const fs::path& mount_point) {
+    return mounts.contains(mount_point) ? mounts.at(mount_point) : Mount();
+  };
+  const Mount mount = find_mount(path);
   // A device's name varies, but a source such as "server:/export" identifies a share.
   const bool is_block_device = mount.source.starts_with("/dev/");
   const std::string source = is_block_device ? IdentifyBlockDevice(mount.source) : mount.source;
@@ -111,8 +98,9 @@ Volume IdentifyVolume(const MountTable& mounts, const fs::path& directory,
     device_root = device_root.parent_path();
   const auto compute_id = [](const std::string& text) { return EncodeHex(ComputeSha256(text)); };
   return {.id = compute_id(identity + "/" + source).substr(0, kIdLength),
+          .medium_id = compute_id(IdentifyMedium(mount, find_mount("/"))).substr(0, kIdLength),
           .anchor_path = EncodePath(anchor_path),
-          .anchor_id = compute_id(IdentifyDirectory(anchor, mount.type)).substr(0, kIdLength),
+          .anchor_id = compute_id(IdentifyInode(anchor, mount.type)).substr(0, kIdLength),
           .legacy_id = compute_id(identity),
           .mount_point = EncodePath(device_root),
           .is_legacy_id_unique = file_system_id != "0"};

@@ -12,6 +12,8 @@ namespace seqsplit {
 // The IDs are hashes, because every member of the matter can read them.
 struct Volume {
   std::string id;  // Of the computer, the device or server, and the file system.
+  // Differs between clones with one `id`, but can also change for one volume; see IdentifyMedium.
+  std::string medium_id;
   // The anchor is the nearest mount point or link at or above the subdirectory, or else the synced
   // directory. `anchor_id` changes if another directory of the same volume gets its path.
   std::string anchor_path;

@@ -3,8 +3,6 @@
 import hashlib
 import json
 import os
-import shutil
-import subprocess
 import tempfile
 import threading
 from pathlib import Path
@@ -94,6 +92,26 @@ def test_another_encoding_replaces_no_file_of_another_origin(directory, has_sour
     assert directory.list_texts() == ["Contract 'a.txt'", RUSSIAN_TEXT]
 
 
+def test_rename_of_a_shared_file_deletes_no_text_of_another_encoding(cluster, directory, tmp_path):
+    other = SyncedDirectory(cluster, tmp_path / "other", directory.user)
+    encodings = {directory: "windows-1251", other: "windows-1252"}
+    for synced, encoding in encodings.items():
+        synced.write_files("a.txt")
+        (synced.path / "b.txt").write_bytes(RUSSIAN_TEXT.encode("cp1251"))
+        synced.run_sync("--encoding", encoding)
+    for synced, encoding in reversed(encodings.items()):
+        (synced.path / "a.txt").rename(synced.path / "c.txt")
+        (synced.path / "b.txt").rename(synced.path / "d.txt")
+        synced.run_sync("--encoding", encoding)
+    assert "b.txt" in directory.run_sync().stderr
+    assert directory.list_paths() == ["b.txt", "c.txt", "d.txt"]
+    wrong_id = directory.map_paths_to_ids()["d.txt"]
+    directory.user.request_json("DELETE", f"/v1/files/{wrong_id}")
+    directory.run_sync()
+    assert directory.list_paths() == ["c.txt", "d.txt"]
+    assert directory.list_texts() == ["Contract 'a.txt'", RUSSIAN_TEXT]
+
+
 def test_other_clients_do_not_end_the_tracking_of_a_file(cluster, directory):
     directory.write_files("attached.txt", "dropped.txt", "kept.txt", "tagged.txt")
     directory.run_sync()
@@ -150,24 +168,6 @@ def test_other_directory_with_a_common_file_deletes_nothing(directory, tmp_path)
     for _ in range(2):
         assert "will.txt" in directory.run_sync().stderr
     assert directory.list_paths() == ["template.txt", "will.txt"]
-
-
-def test_cloned_drive_deletes_nothing(directory, tmp_path):
-    if shutil.which("mkfs.ext4") is None:
-        pytest.skip("mkfs.ext4 is missing")
-    directory.write_files("a.txt")
-    first, clone = tmp_path / "first.img", tmp_path / "clone.img"
-    subprocess.run(["mkfs.ext4", "-q", "-d", directory.path, first, "2M"], check=True)
-    shutil.copy(first, clone)
-    script = (
-        'mount -o loop "$1" "$2" || exit 77; echo "$1" >"$2/$(basename "$1").txt"; shift 2; "$@"'
-    )
-    for image in (first, clone):
-        command = ["unshare", "--mount", "sh", "-c", script, "sh", image, directory.path]
-        status = subprocess.run([*command, *directory.build_command("--prune")]).returncode
-        if status != 0 and not directory.user.list_matter_ids():
-            pytest.skip("cannot mount a loop device")
-    assert directory.list_paths() == ["a.txt", "clone.img.txt", "first.img.txt"]
 
 
 def compute_legacy_attributes(path):

@@ -9,10 +9,8 @@
 
 namespace seqsplit {
 
-// False for a node of which no report has arrived.
-inline bool RunsEarlierRelease(const NodeView& node) {
-  return node.incarnation != 0 && node.number_rule_version == 0;
-}
+// Until a report of `node` arrives, its stored wire::Member decides.
+inline bool RunsEarlierRelease(const NodeView& node) { return node.number_rule_version == 0; }
 
 inline bool HasEarlierStorageNode(const ClusterView& view) {
   return std::ranges::any_of(view.nodes | std::views::values, [](const NodeView& node) {

@@ -60,6 +60,7 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
   self.set_stores_records(settings.stores_records);
   self.set_key_fingerprint(settings.key_fingerprint);
   self.set_memory_budget_bytes(settings.memory_budget_bytes);
+  self.set_number_rule_version(kNumberRuleVersion);
   StoreMember(self);
   for (const wire::Member& member : settings.known_members) MergeMember(member);
 
@@ -236,7 +237,10 @@ void Membership::StoreMember(const wire::Member& member) {
   view.machine_id = member.machine_id();
   view.url = member.url();
   view.stores_records = member.stores_records();
-  if (view.incarnation == 0) view.memory_budget_bytes = member.memory_budget_bytes();
+  if (view.incarnation == 0) {
+    view.memory_budget_bytes = member.memory_budget_bytes();
+    view.number_rule_version = member.number_rule_version();
+  }
   std::string encoded_list;
   for (const auto& [id, entry] : members_) entry.AppendToString(&encoded_list);
   member_list_hash_ = HashBytes(encoded_list);

@@ -483,3 +483,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Independent links were measured as a zone](false-zones.md)
 - [Three bugs from an independent test of the library](independent-library-test.md)
 - [One centred label gave other labels the wrong amounts](centered-label-shifted-other-rows.md)
+- [A clock jump revoked program keys for good](clock-jump-revoked-program-keys.md)
+- [A merge dropped a replacement program key, and an update of a key](merge-dropped-later-key-changes.md)
+- [The rename of a file of two directories replaced its text by a wrong conversion](rename-changed-a-shared-files-encoding.md)
+- [A restarted node gave an `Idempotency-Key` two responses during an upgrade](restarted-node-forgot-a-release.md)
+- [`sync` deleted files for a clone without a serial number, or another FUSE mount](sync-of-a-clone-or-fuse-mount.md)

@@ -2,6 +2,7 @@
 
 #include <strings.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <ctime>
 #include <regex>
@@ -32,7 +33,8 @@ std::vector<std::string> ListStatusAttributes() {
           "pwdEndTime",         "pwdAccountLockedTime", "nsAccountLock"};
 }
 
-Result<bool> IsAccountDisabled(const LdapEntry& account, bool is_active_directory, int64_t unix_s) {
+Result<AccountStatus> ReadAccountStatus(const LdapEntry& account, bool is_active_directory,
+                                        int64_t unix_s) {
   constexpr int64_t kAccountDisableFlag = 2;
   constexpr int64_t kWindowsTicksPerSecond = 10'000'000;
   constexpr int64_t kWindowsEpochUnixS = -11'644'473'600;
@@ -41,13 +43,19 @@ Result<bool> IsAccountDisabled(const LdapEntry& account, bool is_active_director
   const int64_t expiry_day = account.GetInteger("shadowExpire").value_or(-1);
   const std::string& end_time = account.GetValue("pwdEndTime");
   const std::optional<int64_t> end_unix_s = ParseGeneralizedTime(end_time);
+  AccountStatus status{.end_unix_s = end_unix_s};
+  const auto add_end_date = [&](int64_t date_unix_s) {
+    status.end_unix_s = std::min(status.end_unix_s.value_or(date_unix_s), date_unix_s);
+  };
+  if (expiry_ticks > 0) add_end_date(expiry_ticks / kWindowsTicksPerSecond + kWindowsEpochUnixS);
+  if (expiry_day >= 0) add_end_date(std::min<int64_t>(expiry_day, INT32_MAX) * kSecondsPerDay);
+  if (status.end_unix_s && *status.end_unix_s <= unix_s)
+    status.validity = AccountValidity::kExpired;
   if ((account.GetInteger("userAccountControl").value_or(0) & kAccountDisableFlag) != 0 ||
-      (expiry_ticks > 0 && expiry_ticks / kWindowsTicksPerSecond + kWindowsEpochUnixS <= unix_s) ||
-      (expiry_day >= 0 && expiry_day <= unix_s / kSecondsPerDay) ||
-      (end_unix_s && *end_unix_s <= unix_s) ||
       account.GetValue("pwdAccountLockedTime").starts_with("00000101") ||
       strcasecmp(account.GetValue("nsAccountLock").c_str(), "true") == 0)
-    return true;
+    status.validity = AccountValidity::kDisabled;
+  if (status.validity != AccountValidity::kValid) return status;
   if (!end_time.empty() && !end_unix_s) {
     return MakeError(ErrorCode::kUnavailable, "pwdEndTime of {:?} is not a GeneralizedTime.",
                      account.dn);
@@ -57,7 +65,7 @@ Result<bool> IsAccountDisabled(const LdapEntry& account, bool is_active_director
     return MakeError(ErrorCode::kUnavailable, "The service account cannot read {} of {:?}.",
                      attribute, account.dn);
   }
-  return false;
+  return status;
 }
 
 }  // namespace seqsplit

@@ -18,11 +18,13 @@ TEST(AccountStatusTest, ParsesEveryFormOfGeneralizedTime) {
 TEST(AccountStatusTest, AnActiveDirectoryAccountNeedsItsStatusAttributes) {
   LdapEntry account;
   for (const std::string& attribute : ListStatusAttributes()) account.values[attribute] = {""};
-  EXPECT_EQ(IsAccountDisabled(account, /*is_active_directory=*/false, 0), false);
-  EXPECT_FALSE(IsAccountDisabled(account, /*is_active_directory=*/true, 0).has_value());
+  EXPECT_EQ(ReadAccountStatus(account, /*is_active_directory=*/false, 0).value().validity,
+            AccountValidity::kValid);
+  EXPECT_FALSE(ReadAccountStatus(account, /*is_active_directory=*/true, 0).has_value());
   account.values["userAccountControl"] = {"512"};
   account.values["accountExpires"] = {"0"};
-  EXPECT_EQ(IsAccountDisabled(account, /*is_active_directory=*/true, 0), false);
+  EXPECT_EQ(ReadAccountStatus(account, /*is_active_directory=*/true, 0).value().validity,
+            AccountValidity::kValid);
 }
 
 }  // namespace

@@ -186,9 +186,11 @@ Result<std::optional<DirectoryAccount>> DirectoryClient::FindAccount(const std::
   }
   if (account.display_name.empty()) account.display_name = ReadName(entry, "cn");
   if (account.display_name.empty()) account.display_name = account.username;
-  SEQSPLIT_ASSIGN_OR_RETURN(const bool is_disabled,
-                            IsAccountDisabled(entry, is_active_directory_, std::time(nullptr)));
-  if (is_disabled) return account;
+  SEQSPLIT_ASSIGN_OR_RETURN(const AccountStatus status,
+                            ReadAccountStatus(entry, is_active_directory_, std::time(nullptr)));
+  account.end_unix_s = status.end_unix_s;
+  account.is_expired = status.validity == AccountValidity::kExpired;
+  if (status.validity != AccountValidity::kValid) return account;
   account.access = AccountAccess::kAdmin;
   SEQSPLIT_ASSIGN_OR_RETURN(const bool is_admin, IsMember(entry, configuration_.admin_groups));
   if (is_admin) return account;

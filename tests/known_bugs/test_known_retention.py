@@ -1,12 +1,10 @@
 """The README's known issues in which text outlasts its deletion, or an entry or key is lost."""
 
 import signal
-import time
 from pathlib import Path
 
 from api_support import create_openai_client
 from audit_support import list_entries
-from directory_support import LocalDirectory, get_key_status, sign_in
 from known_issues import check_known_issue, mark_known_issue, poll_until
 from library_support import LibraryUser
 from local_cluster import wait_until
@@ -59,32 +57,3 @@ def test_audit_log_has_a_read_just_before_a_crash(start_cluster):
     cluster.start_node(ana.node)
     actions = [entry["action"] for entry in list_entries(ana.node)]
     check_known_issue("file.download" in actions, actions)
-
-
-# Under load, no sync may run while the clocks are ahead.
-@mark_known_issue("the sync compares an account's end date with one wall clock", is_strict=False)
-def test_program_key_survives_a_clock_jump_past_the_end_date(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
-    offset_path = tmp_path / "clock-offset"
-    offset_path.write_text("+0")
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={offset_path}"]
-    variables += ["FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-    for node in cluster.nodes:
-        node.stop()
-        node.command = ["env", *variables, *node.command]
-        cluster.start_node(node)
-    wait_until(lambda: all(node.is_ready() for node in cluster.nodes), 120)
-    node = cluster.nodes[0]
-    (tmp_path / "slapd").mkdir()
-    with LocalDirectory(tmp_path / "slapd") as directory:
-        directory.configure_cluster(cluster)
-        account = directory.create_account()
-        directory.modify_entry(account.dn, "add", "shadowExpire", str(int(time.time() / 86400) + 9))
-        token = sign_in(node, account.username)["api_key"]
-        key = node.request_json("/v1/me/keys", {"name": "Mail"}, api_key=token)["api_key"]
-        offset_path.write_text("+20d")
-        poll_until(lambda: get_key_status(node, key) == 401, 10)
-        offset_path.write_text("+0")
-        is_valid = poll_until(lambda: get_key_status(node, key) == 200, 5)
-    check_known_issue(is_valid, "the program key is revoked after the clock's correction")

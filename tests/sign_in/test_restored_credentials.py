@@ -116,3 +116,45 @@ def test_merge_before_any_confirmation_revokes_the_key(start_cluster, directory,
     new.run_command("keys", "confirm", "--all")
     new.run_command("keys", "confirm", key["id"], check=False)
     assert get_key_status(new.nodes[0], key["api_key"]) == 401
+
+
+@pytest.mark.parametrize("confirms_before_merge", [True, False])
+def test_merge_adds_the_changes_after_the_backup(
+    cluster, start_cluster, directory, tmp_path, confirms_before_merge
+):
+    node = cluster.nodes[0]
+    session, revoked_key, _ = create_credentials(node, directory)
+    token = session["api_key"]
+    people = [node.request_json("/v1/admin/keys", {"name": name}) for name in ("Ana", "Ben")]
+
+    def set_deadline(target, person, deadline_ms):
+        target.run_command(
+            "keys", "update", person["id"], "--whole-document-deadline-ms", deadline_ms
+        )
+
+    cluster.run_command("backup", "--output", tmp_path / "archive")
+    node.request_json(f"/v1/me/keys/{revoked_key['id']}", method="DELETE", api_key=token)
+    # The first takes the revoked key's slot.
+    new_keys = [node.request_json("/v1/me/keys", {"name": name}, api_key=token) for name in "AB"]
+    for person in people:
+        set_deadline(cluster, person, 20000)
+    for member in cluster.nodes:
+        member.stop()
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    directory.configure_cluster(new)
+    set_deadline(new, people[1], 30000)
+    if confirms_before_merge:
+        new.run_command("keys", "confirm", "--all")
+    new.run_command("merge", cluster.directory)
+    new.run_command("keys", "confirm", "--all", check=not confirms_before_merge)
+
+    def list_statuses():
+        return [get_key_status(new.nodes[0], key["api_key"]) for key in (revoked_key, *new_keys)]
+
+    assert list_statuses() == [401, 401, 401]
+    assert new.run_command("keys", "confirm", revoked_key["id"], check=False).returncode != 0
+    new.run_command("keys", "confirm", *(key["id"] for key in new_keys))
+    new.run_command("merge", cluster.directory)
+    assert list_statuses() == [401, 200, 200]
+    keys = [new.nodes[0].request_json("/v1/me", api_key=person["api_key"]) for person in people]
+    assert [key.get("whole_document_deadline_ms") for key in keys] == [20000, 30000]

@@ -69,6 +69,12 @@ nlohmann::json FormatPrincipalJson(const Principal& principal) {
   return json;
 }
 
+std::string SerializeApiKeyEntry(const Principal& key) {
+  nlohmann::json json = FormatPrincipalJson(key);
+  if (key.source_version != 0) json["source_version"] = key.source_version;
+  return json.dump();
+}
+
 std::string GenerateApiKey() { return "sk-" + EncodeHex(GenerateRandomBytes(kApiKeyByteCount)); }
 
 bool HasApiKeyFormat(const std::string& text) {
@@ -89,8 +95,9 @@ std::string GetApiKeyId(std::string_view api_key_hash) {
 WriteRegistryCall BuildApiKeyEntry(std::string_view api_key_hash, Principal person) {
   person.key_id = GetApiKeyId(api_key_hash);
   person.is_disabled = false;
+  person.source_version = 0;
   if (person.id.empty()) person.id = person.key_id;
-  return {.key = GetApiKeyRegistryKey(api_key_hash), .value = FormatPrincipalJson(person).dump()};
+  return {.key = GetApiKeyRegistryKey(api_key_hash), .value = SerializeApiKeyEntry(person)};
 }
 
 // An entry of release 0.1.0 has only "id", "name" and "admin".
@@ -115,6 +122,7 @@ std::optional<Principal> ParseApiKeyEntry(const std::string& registry_key, std::
                           fields.Get<int64_t>("last_handover_unix_ms", 0),
                           fields.Get<std::string>("last_handover_admin_id", "")},
       .whole_document_deadline_ms = fields.Get("whole_document_deadline_ms", 0),
+      .source_version = fields.Get<int64_t>("source_version", 0),
       .directory = {fields.Get<std::string>("directory_account_id", ""),
                     fields.Get<std::string>("directory_username", ""),
                     fields.Get<std::string>("directory_fingerprint", "")}};

@@ -58,6 +58,8 @@ struct Principal {
   // For a request without a deadline of its own that must read a document whole. 0 is the
   // cluster's.
   int whole_document_deadline_ms = 0;
+  // Of the entry in a backup or copy that the deadline is from. 0 if this cluster has set it.
+  int64_t source_version = 0;
   DirectoryLink directory;
   UsedCredential credential;
   // These two apply to one request, and are set only after a check of the membership.
@@ -83,6 +85,9 @@ std::optional<Role> ParseRole(std::string_view name);
 
 // Returns the body of `GET /v1/me`, whose "id" is the key's.
 nlohmann::json FormatPrincipalJson(const Principal& principal);
+
+// Returns the value of the registry entry of a valid or revoked key.
+std::string SerializeApiKeyEntry(const Principal& key);
 
 // Returns "sk-" and 192 random bits in hexadecimal.
 std::string GenerateApiKey();

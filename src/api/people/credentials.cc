@@ -26,7 +26,7 @@ Status Credential::CheckIsActive() const {
   if (state == CredentialState::kSuspended) {
     return MakeError(
         ErrorCode::kUnauthenticated,
-        "The directory account of this key is absent or in no group that may sign in.");
+        "The directory account of this key is absent, expired or in no group that may sign in.");
   }
   return MakeError(ErrorCode::kUnauthenticated,
                    "This key was restored from a backup or a copy. It works again once an "
@@ -67,6 +67,8 @@ std::optional<Credential> ParseCredential(const std::string& registry_key, std::
   if (!fields.GetStatus()) return std::nullopt;
   credential.state = static_cast<CredentialState>(object.value("state", 0));
   credential.source_version = object.value("source_version", int64_t{0});
+  if (credential.state == CredentialState::kSuspended)
+    credential.account_end_unix_s = object.value("account_end_unix_s", int64_t{0});
   boost::to_lower(credential.secret_hash);
   return credential;
 }
@@ -83,20 +85,27 @@ WriteRegistryCall BuildCredentialWrite(const Credential& credential) {
                           {"expiry_unix_ms", credential.expiry_unix_ms},
                           {"account_key", credential.account_registry_key}};
   if (credential.source_version != 0) value["source_version"] = credential.source_version;
+  if (credential.state == CredentialState::kSuspended && credential.account_end_unix_s != 0)
+    value["account_end_unix_s"] = credential.account_end_unix_s;
   if (!is_active) value["state"] = std::to_underlying(credential.state);
   return {credential.registry_key, value.dump()};
 }
 
 std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,
                                                            const Principal& person,
-                                                           CredentialState state) {
+                                                           CredentialState state,
+                                                           int64_t account_end_unix_s) {
   std::vector<WriteRegistryCall> writes;
   for (const Credential& session : ListCredentials(read_registry(GetCredentialPrefix(person.id)),
                                                    person, CredentialKind::kSession, /*unix_ms=*/0))
     writes.push_back({session.registry_key, ""});
   for (Credential& key : ListCredentials(read_registry(GetCredentialPrefix(person.id)), person,
                                          CredentialKind::kProgramKey, /*unix_ms=*/0)) {
-    if (std::exchange(key.state, state) < state) writes.push_back(BuildCredentialWrite(key));
+    const bool lacks_end_date = key.account_end_unix_s == 0 && account_end_unix_s != 0;
+    if (key.state > state || (key.state == state && !lacks_end_date)) continue;
+    key.state = state;
+    key.account_end_unix_s = account_end_unix_s;
+    writes.push_back(BuildCredentialWrite(key));
   }
   return writes;
 }

@@ -21,7 +21,7 @@ enum class CredentialKind : uint8_t { kSession, kProgramKey };
 // Only a program key can be inactive. It keeps its slot, and authenticates nothing.
 enum class CredentialState : uint8_t {
   kActive,
-  kSuspended,    // Until the directory shows its account again.
+  kSuspended,    // Until the directory shows its account again, or the clock is corrected.
   kUnconfirmed,  // It is from a backup or a copy. Until an admin confirms its own ID.
 };
 
@@ -35,7 +35,8 @@ struct Credential {
   int64_t expiry_unix_ms = 0;  // 0 for a program key.
   std::string account_registry_key;
   std::string registry_key;
-  int64_t source_version = 0;  // Of its entry in the backup or copy that it is from, if any.
+  int64_t source_version = 0;      // Of its entry in the backup or copy that it is from, if any.
+  int64_t account_end_unix_s = 0;  // The end date for which it is suspended, if any.
 
   std::string GetId() const;
   // Fails with kUnauthenticated, and names what enables the key.
@@ -61,10 +62,11 @@ std::optional<Credential> ParseCredential(const std::string& registry_key, std::
 WriteRegistryCall BuildCredentialWrite(const Credential& credential);
 
 // Returns the writes that end the sessions of `person`, and raise the state of their program keys
-// to `state`.
+// to `state`. A suspended key keeps its first `account_end_unix_s` other than 0.
 std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,
                                                            const Principal& person,
-                                                           CredentialState state);
+                                                           CredentialState state,
+                                                           int64_t account_end_unix_s = 0);
 
 // Returns the program keys of `person` that have `state`.
 std::vector<Credential> ListProgramKeys(const RegistryReader& read_registry,

@@ -28,7 +28,7 @@ Principal ApplyAccount(Principal key, const DirectoryAccount& account) {
 }
 
 WriteRegistryCall BuildKeyWrite(const Principal& key) {
-  return {key.registry_key, FormatPrincipalJson(key).dump()};
+  return {key.registry_key, SerializeApiKeyEntry(key)};
 }
 
 // Links the key in the last write of `change` to `account`, and returns it.
@@ -92,6 +92,35 @@ AccountAccess RetainUnreadableAccess(AccountAccess access, Role role,
   if (access == AccountAccess::kDisabled) return access;
   if (role == Role::kAdmin && !groups.are_admin_groups_readable) return AccountAccess::kAdmin;
   return groups.are_user_groups_readable ? access : std::max(access, AccountAccess::kUser);
+}
+
+// An end date that precedes a key's creation was set to disable the account, whatever the clock.
+bool NeedsSuspension(const RegistryReader& read_registry, const GroupVisibility& groups,
+                     const AccountState& state) {
+  const std::vector<Credential> keys =
+      ListCredentials(read_registry(GetCredentialPrefix(state.key.id)), state.key,
+                      CredentialKind::kProgramKey, /*unix_ms=*/0);
+  if (keys.empty()) return false;
+  if (!state.account) return true;
+  if (state.account->is_expired)
+    return keys.front().created_unix_ms / 1000 < state.account->end_unix_s.value_or(0);
+  return state.IsAbsent() && (groups.can_hide_members || !groups.problems.empty());
+}
+
+std::vector<WriteRegistryCall> BuildSuspension(const RegistryReader& read_registry,
+                                               const AccountState& state) {
+  const bool is_expired = state.account && state.account->is_expired;
+  return BuildCredentialDeactivation(read_registry, state.key, CredentialState::kSuspended,
+                                     is_expired ? state.account->end_unix_s.value_or(0) : 0);
+}
+
+// With the end date of the suspension, only a clock has changed. With another one, the account was
+// enabled again, which restores no key.
+WriteRegistryCall BuildSuspensionEnd(Credential program_key, const DirectoryAccount& account) {
+  if (program_key.account_end_unix_s != 0 && program_key.account_end_unix_s != account.end_unix_s)
+    return {program_key.registry_key, ""};
+  program_key.state = CredentialState::kActive;
+  return BuildCredentialWrite(program_key);
 }
 
 }  // namespace
@@ -179,15 +208,9 @@ AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
         !ListProgramKeys(read_registry, key, CredentialState::kSuspended).empty();
     if (state.account && !is_suspended)
       state.account->access = RetainUnreadableAccess(state.account->access, key.role, groups);
-    const bool can_be_hidden =
-        !state.account || groups.can_hide_members || !groups.problems.empty();
-    state.needs_suspension = state.IsAbsent() && can_be_hidden &&
-                             !ListCredentials(read_registry(GetCredentialPrefix(key.id)), key,
-                                              CredentialKind::kProgramKey, /*unix_ms=*/0)
-                                  .empty();
-    if (state.needs_suspension &&
-        BuildCredentialDeactivation(read_registry, key, CredentialState::kSuspended).empty()) {
-      result.suspended_accounts.push_back(state);
+    state.needs_suspension = NeedsSuspension(read_registry, groups, state);
+    if (state.needs_suspension && BuildSuspension(read_registry, state).empty()) {
+      if (state.IsAbsent()) result.suspended_accounts.push_back(state);
       continue;
     }
     ++result.account_count;
@@ -218,15 +241,11 @@ RegistryChange BuildAccountChanges(const RegistryReader& read_registry,
     if (!key) continue;
     if (state.MaySignIn()) {
       change.writes.push_back(BuildKeyWrite(ApplyAccount(*key, state.account.value())));
-      for (Credential& program_key :
-           ListProgramKeys(read_registry, *key, CredentialState::kSuspended)) {
-        program_key.state = CredentialState::kActive;
-        change.writes.push_back(BuildCredentialWrite(program_key));
-      }
+      for (const Credential& program_key :
+           ListProgramKeys(read_registry, *key, CredentialState::kSuspended))
+        change.writes.push_back(BuildSuspensionEnd(program_key, state.account.value()));
     } else if (state.needs_suspension) {
-      std::ranges::move(
-          BuildCredentialDeactivation(read_registry, *key, CredentialState::kSuspended),
-          std::back_inserter(change.writes));
+      std::ranges::move(BuildSuspension(read_registry, state), std::back_inserter(change.writes));
     } else {
       std::ranges::move(BuildUncheckedRevocation(*key).writes, std::back_inserter(change.writes));
     }

@@ -35,7 +35,8 @@ Result<RegistryChange> BuildAccountLink(const RegistryReader& read_registry,
 struct AccountState {
   Principal key;
   std::optional<DirectoryAccount> account;
-  // The account can be hidden, not gone, and has program keys, which a revocation would destroy.
+  // The account can be hidden instead of gone, or expired only by a wrong clock. And it has program
+  // keys, which a revocation would destroy.
   bool needs_suspension = false;
 
   bool MaySignIn() const { return account && account->MaySignIn(); }
@@ -46,7 +47,7 @@ struct AccountChanges {
   std::vector<AccountState> changes;  // Revocations, suspensions, their ends, new names or roles.
   // Accounts that are absent or in no group, if they are so many that a fault is the likely cause.
   std::vector<AccountState> withheld_revocations;
-  std::vector<AccountState> suspended_accounts;  // Before or by `changes`.
+  std::vector<AccountState> suspended_accounts;  // Absent ones, before or by `changes`.
   std::set<std::string> problems;                // Of the checks that failed.
   int account_count = 0;                         // Without those that were suspended before.
 };

@@ -104,38 +104,69 @@ void AppendKeyErasure(const Catalog& catalog, const Principal& key, Catalog::Ent
     entries.Add(catalog.BuildEntry(kRegistry, registry_key, ""));
 }
 
-// The source can lack the revocation of a session or program key. So a session is never merged, and
-// a program key only if an admin has yet to confirm its account key; see BuildKeyConfirmation.
-// Otherwise it only ends an older one in its slot.
-void EmptyUnconfirmedCredentials(const Catalog& catalog, Catalog::Entries& entries) {
+// Returns the version of the write that `entry` is from. `stored_version` is the source_version in
+// its value, which is not 0 if the entry's own cluster got it from a backup or copy.
+int64_t GetSourceVersion(const wire::CatalogEntry& entry, int64_t stored_version) {
+  return stored_version != 0 ? stored_version : std::max(entry.version(), entry.uncapped_version());
+}
+
+// The source can lack the revocation of a session or program key. So a session only ends an older
+// one in its slot, and a program key needs a confirmation; see BuildKeyConfirmation.
+std::string BuildMergedSlotValue(const Catalog& catalog, Credential credential) {
+  const wire::CatalogEntry* held = catalog.Find(kRegistry, credential.account_registry_key);
+  const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
+  if (credential.kind == CredentialKind::kSession || (held != nullptr && !key)) return "";
+  if (key && !key->is_disabled) credential.state = CredentialState::kUnconfirmed;
+  return BuildCredentialWrite(credential).value.value();
+}
+
+void MergeCredentialEntries(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kCredentialRegistryPrefix)) continue;
     std::optional<Credential> credential = ParseCredential(entry.key(), entry.value());
-    // A confirmation rewrites the slot, which must not outrank the source's later revocation.
-    const wire::CatalogEntry* slot = catalog.Find(kRegistry, entry.key());
-    const auto restored =
-        slot != nullptr ? ParseCredential(slot->key(), slot->value()) : std::nullopt;
-    if (restored && restored->source_version != 0 && entry.version() > restored->source_version &&
-        (!credential || credential->secret_hash != restored->secret_hash)) {
-      entry = catalog.BuildEntry(kRegistry, slot->key(), "");
-      continue;
+    const int64_t source_version =
+        GetSourceVersion(entry, credential ? credential->source_version : 0);
+    if (credential) {
+      credential->source_version = source_version;
+      entry.set_value(BuildMergedSlotValue(catalog, *credential));
     }
-    if (!credential) continue;
-    if (credential->source_version == 0) credential->source_version = entry.version();
-    entry.set_value(BuildCredentialWrite(*credential).value.value());
-    const wire::CatalogEntry* held = catalog.Find(kRegistry, credential->account_registry_key);
-    const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
-    if (credential->kind == CredentialKind::kSession ||
-        (held != nullptr && !(key && key->is_disabled)))
-      entry.clear_value();
+    const wire::CatalogEntry* slot = catalog.Find(kRegistry, entry.key());
+    if (slot == nullptr || GetOrder(*slot) < GetOrder(entry)) continue;
+    // A confirmation rewrites the slot, which must not outrank the source's later change of it.
+    const std::string value = entry.value();
+    entry = *slot;
+    const std::optional<Credential> restored = ParseCredential(slot->key(), slot->value());
+    if (restored && restored->source_version != 0 && source_version > restored->source_version &&
+        (!credential || credential->secret_hash != restored->secret_hash))
+      ReviseEntry(value, entry);
   }
+}
+
+// `entry` has the valid `key`. Returns false if it adds nothing to `catalog`.
+bool MergeKeyEntry(const Catalog& catalog, Principal key, wire::CatalogEntry& entry) {
+  key.source_version = GetSourceVersion(entry, key.source_version);
+  const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
+  std::optional<Principal> held_key = held != nullptr ? ParseKey(*held) : std::nullopt;
+  if (held == nullptr || GetOrder(*held) < GetOrder(entry)) {
+    key.is_disabled = !held_key || held_key->is_disabled;
+    entry.set_value(SerializeApiKeyEntry(key));
+    return true;
+  }
+  // A confirmation or sign-in rewrites the entry, which must not undo the source's later update.
+  if (!held_key || held_key->source_version == 0 || held_key->source_version >= key.source_version)
+    return false;
+  held_key->whole_document_deadline_ms = key.whole_document_deadline_ms;
+  held_key->source_version = key.source_version;
+  entry = *held;
+  ReviseEntry(SerializeApiKeyEntry(*held_key), entry);
+  return true;
 }
 
 }  // namespace
 
 Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
   Catalog::Entries selected = SelectMergedEntries(catalog, batch);
-  EmptyUnconfirmedCredentials(catalog, selected);
+  MergeCredentialEntries(catalog, selected);
   MergeMatterEntries(catalog, selected);
   if (std::ranges::none_of(selected, IsApiKeyEntry)) return selected;
   SEQSPLIT_RETURN_IF_ERROR(CheckCommonKey(catalog, selected));
@@ -173,7 +204,7 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     } else if (retained_people.contains(key.id) && erased_registry_keys.contains(revoked_key)) {
       // The purge ends the key. This entry keeps the person, who owns the remaining records.
       key.is_disabled = false;
-      entries.Add(catalog.BuildEntry(kRegistry, revoked_key, FormatPrincipalJson(key).dump()));
+      entries.Add(catalog.BuildEntry(kRegistry, revoked_key, SerializeApiKeyEntry(key)));
     }
   }
   for (wire::CatalogEntry& entry : selected) {
@@ -190,13 +221,7 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
       if (held != nullptr && GetOrder(*held) > GetOrder(entry)) entry = *held;
       ReviseEntry("", entry);
     }
-    if (key && IsApiKeyEntry(entry)) {
-      const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
-      if (held != nullptr && GetOrder(*held) >= GetOrder(entry)) continue;
-      const std::optional<Principal> held_key = held != nullptr ? ParseKey(*held) : std::nullopt;
-      key->is_disabled = !held_key || held_key->is_disabled;
-      entry.set_value(FormatPrincipalJson(*key).dump());
-    }
+    if (key && IsApiKeyEntry(entry) && !MergeKeyEntry(catalog, *key, entry)) continue;
     entries.Add(std::move(entry));
   }
   return entries;

@@ -44,7 +44,7 @@ Status CheckKeyCount(const RegistryReader& read_registry) {
 RegistryChange RevokeKey(Principal key) {
   key.is_disabled = false;
   return {.writes = {{.key = key.registry_key},
-                     {GetRevokedRegistryKey(key), FormatPrincipalJson(key).dump()}}};
+                     {GetRevokedRegistryKey(key), SerializeApiKeyEntry(key)}}};
 }
 
 }  // namespace
@@ -181,7 +181,7 @@ Result<RegistryChange> BuildKeyConfirmation(const RegistryReader& read_registry,
       std::ranges::move(
           BuildCredentialDeactivation(read_registry, key, CredentialState::kUnconfirmed),
           std::back_inserter(change.writes));
-      change.writes.push_back({key.registry_key, FormatPrincipalJson(key).dump()});
+      change.writes.push_back({key.registry_key, SerializeApiKeyEntry(key)});
     }
     if (!key.HasDirectoryAccount()) continue;
     for (Credential& program_key : ListCredentials(read_registry(GetCredentialPrefix(key.id)), key,
@@ -204,7 +204,8 @@ Result<RegistryChange> BuildDeadlineChange(const RegistryReader& read_registry,
   if (!person.HasValidKey()) return MakeUnknownKeyError();
   Principal key = person.keys.back();
   key.whole_document_deadline_ms = whole_document_deadline_ms;
-  return RegistryChange{.writes = {{key.registry_key, FormatPrincipalJson(key).dump()}}};
+  key.source_version = 0;
+  return RegistryChange{.writes = {{key.registry_key, SerializeApiKeyEntry(key)}}};
 }
 
 RegistryChange BuildNextKeyChange(const std::string& person_id, std::string_view api_key_hash) {

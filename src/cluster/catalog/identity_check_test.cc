@@ -71,7 +71,7 @@ TEST(CopiedStoreTest, AnyNumberOfStoresMovesAtOnceWithoutALoss) {
 
 TEST(CopiedStoreTest, KeysAreDisabledOnlyIfNoOtherStoreHasEveryChange) {
   const std::string enabled = R"({"is_disabled":false})";
-  const std::string disabled = R"({"is_disabled":true})";
+  const std::string disabled = R"({"is_disabled":true,"source_version":3000})";
   for (const auto& [node_count, indexes, expected] :
        std::vector<std::tuple<int, std::vector<int>, std::string>>{{1, {0}, disabled},
                                                                    {2, {0}, enabled},

@@ -19,6 +19,8 @@ void DisableApiKeys(Catalog& catalog) {
     auto fields = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
     if (!fields.is_object() || fields["is_disabled"] == true) continue;
     fields["is_disabled"] = true;
+    // See Principal::source_version.
+    fields.emplace("source_version", catalog.Find(wire::CatalogEntry::REGISTRY, key)->version());
     replace_value(key, fields.dump());
   }
   // See Credential::source_version.

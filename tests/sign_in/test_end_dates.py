@@ -1,0 +1,64 @@
+"""An account's end date ends its program keys, but a wrong clock does so only while it lasts."""
+
+import time
+from pathlib import Path
+
+import pytest
+from directory_support import LocalDirectory, get_key_status, sign_in
+from local_cluster import LocalCluster, wait_until
+
+
+@pytest.fixture(scope="module")
+def offset_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("clock") / "offset"
+    path.write_text("+0")
+    return path
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    with LocalDirectory(tmp_path_factory.mktemp("slapd")) as local_directory:
+        yield local_directory
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory, offset_path, directory):
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={offset_path}"]
+    variables += ["FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    with LocalCluster(tmp_path_factory.mktemp("end_dates") / "cluster", node_count=2) as cluster:
+        for member in cluster.nodes:
+            member.stop()
+            member.command = ["env", *variables, *member.command]
+            cluster.start_node(member)
+        wait_until(lambda: all(member.is_ready() for member in cluster.nodes), 120)
+        directory.configure_cluster(cluster)
+        yield cluster.nodes[0]
+
+
+def create_program_key(node, account):
+    token = sign_in(node, account.username)["api_key"]
+    return node.request_json("/v1/me/keys", {"name": "Mail"}, api_key=token)["api_key"]
+
+
+def test_extension_of_an_expired_account_restores_no_program_key(node, directory):
+    account = directory.create_account()
+    key = create_program_key(node, account)
+    end_time = time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + 2))
+    directory.modify_entry(account.dn, "add", "pwdEndTime", end_time)
+    wait_until(lambda: get_key_status(node, key) == 401)
+    assert node.request_json("/v1/admin/directory/status")["problem"] is None
+    directory.modify_entry(account.dn, "replace", "pwdEndTime", "20990101000000Z")
+    token = sign_in(node, account.username)["api_key"]
+    wait_until(lambda: node.request_json("/v1/me/keys", api_key=token)["data"] == [])
+    assert get_key_status(node, key) == 401
+
+
+def test_program_key_survives_a_clock_jump_past_the_end_date(node, directory, offset_path):
+    account = directory.create_account()
+    directory.modify_entry(account.dn, "add", "shadowExpire", str(int(time.time() / 86400) + 9))
+    key = create_program_key(node, account)
+    offset_path.write_text("+20d")
+    wait_until(lambda: get_key_status(node, key) == 401)
+    offset_path.write_text("+0")
+    wait_until(lambda: get_key_status(node, key) == 200)

@@ -17,11 +17,12 @@ constexpr char kDigitGroup[] = R"((?:(?:[ ']|’|\xC2\xA0|\xE2\x80[\x89\xAF])\d{
 constexpr char kTimeUnit[] =
     R"((?i:(?: +|\r?\n(?-i:(?=[a-z])))(?:business |calendar |working )?(?:hour|day|week|month|year)s|-(?:hour|day))\b)";
 constexpr char kMinus[] = "(?:-|−|–)";
-// In "Los Angeles, CA $5,000", the letters name a state.
 constexpr char kSymbol[] =
-    R"((?:(?:\b(?!(?<=, )(?:CA|NT) ))"
+    R"((?:(?:\b)"
     R"((?:(?:U\.?S\.?|Cdn\.?|Can|Aus|Mex|HK|NZ|NT|SG|AU|CA|CDN|USD|CAD|AUD|NZD|HKD|SGD|MXN))"
     R"( ?|[A-Z]{1,3}))?\$|€|(?:\bE)?£))";
+// In "Los Angeles, CA $5,000", the letters name a state.
+constexpr char kSkippedState[] = R"(\b[A-Z](?:[a-z]++|[A-Z]{3,}+), (?:CA|NT) (*SKIP)(*FAIL))";
 constexpr char kCode[] = R"((?:\b(?:USD|CAD|AUD|NZD|HKD|SGD|MXN|EUR|GBP)(?![A-Za-z])))";
 constexpr char kName[] = R"((?i:(?:U\.?S\.? )?dollars?|euros?|pounds? sterling)\b)";
 // What follows a number and changes its value, besides a magnitude. It is compared as text.
@@ -95,11 +96,12 @@ void SetCurrency(std::string_view currency, Amount& amount) {
 
 bool EndsWithLossParenthesis(std::string_view text) {
   constexpr size_t kMaxContextByteCount = 60;
+  // "Year one" and "In thousand" are labels, so one word needs a unit.
   static const TextPattern kNumberInWords(
-      R"((?i)(?:\b(?:one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]+teen)"
-      R"(|(?:twen|thir|for|fif|six|seven|eigh|nine)ty|hundred|thousand|[mb]illion)|/100) )"
-      R"((?:U\.?S\.? )?(?:dollars?|euros?|pounds?|cents?|per ?cent)(?: sterling)?(?: only)?)"
-      R"([ |\t]+\(\z)");
+      R"((?i)(?:\b(one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]+teen)"
+      R"(|(?:twen|thir|for|fif|six|seven|eigh|nine)ty|(hundred|thousand|[mb]illion)))"
+      R"((?: (?2)|( (?:U\.?S\.? )?(?:dollars?|euros?|pounds?|cents?|per ?cent)(?: sterling)?)))"
+      R"(|/100(?:ths)?(?3)?)(?: only)?[ |\t]+\(\z)");
   return (text.ends_with("| (") || text.ends_with("\t(")) &&
          !kNumberInWords.OccursIn(
              text.substr(text.size() - std::min(text.size(), kMaxContextByteCount)));
@@ -131,9 +133,9 @@ std::vector<Amount> ListAmounts(std::string_view text) {
   // The groups are the currency before the number, the number, its magnitude and the currency after
   // it. A draft has brackets around a number, and a table can have the symbol in a cell of its own.
   static const TextPattern kAmount(fmt::format(
-      R"((?:{0})?(?:({1}|{2})(?:{3}|[|\[(*]){{0,4}}(?:{7})?|(?<![\w.,]))({4})(?:\]|\)(?={5}))?({5})?)"
+      R"({8}|(?:{0})?(?:({1}|{2})(?:{3}|[|\[(*]){{0,4}}(?:{7})?|(?<![\w.,]))({4})(?:\]|\)(?={5}))?({5})?)"
       R"((?(1)|(?:{3}{{0,2}}(?={6})|(?!\n){3})?({1}(?!{3}?\d)|{2}(?!{3}?\d)|{6})))",
-      kSign, kSymbol, kCode, kSpace, kNumber, kMagnitude, kName, kMinus));
+      kSign, kSymbol, kCode, kSpace, kNumber, kMagnitude, kName, kMinus, kSkippedState));
   static const TextPattern kNegative(fmt::format(R"(^[^\d]*{})", kMinus));
   // In "$2 to 3 million", the magnitude can apply to both numbers.
   static const TextPattern kRangeEnd(fmt::format(R"(^(?: ?{0}\s*|\s+(?:to|and|or)\s+){1}?{2}({3}))",

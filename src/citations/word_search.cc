@@ -3,6 +3,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <cctype>
 
 #include "citations/amounts.h"
 #include "selection/text_pattern.h"
@@ -82,35 +83,67 @@ bool CutsTerm(std::span<const TextWord> words, std::span<const TextWord> match) 
          (StartsWithDigit(match.front().source) && is_continued(previous));
 }
 
+// Returns the marks of TextWord::marks_before or, with `step` 1, of `marks_after`, from the byte
+// `offset` of `text` to the next word or line.
+uint16_t ReadMarks(std::string_view text, size_t offset, int step) {
+  constexpr int kMaxScannedByteCount = 64;
+  constexpr size_t kMarkByteCount = std::string_view("●").size();
+  uint16_t marks = 0;
+  for (int count = 0, shift = 0; count < kMaxScannedByteCount && shift < 16 && offset < text.size();
+       ++count, offset += step) {
+    const auto byte = static_cast<uint8_t>(text[offset]);
+    const bool starts_symbol = byte == 0xE2;
+    if (std::isalnum(byte) != 0 || byte == '\n' || (byte > 0xC2 && !starts_symbol)) break;
+    if (!starts_symbol) continue;
+    const std::string_view symbol = text.substr(offset, kMarkByteCount);
+    const bool is_filled = std::string_view("●◆■◉⬤").contains(symbol);
+    if (!is_filled && !std::string_view("○◇□◯").contains(symbol)) continue;
+    marks |= (is_filled ? 2 : 1) << shift;
+    shift += 2;
+  }
+  return marks;
+}
+
+// Either side can have further marks, because a quotation can omit or add bullets.
+bool HaveSameMarks(uint16_t first, uint16_t second) {
+  for (; first != 0 && second != 0; first >>= 2, second >>= 2) {
+    if ((first & 3) != (second & 3)) return false;
+  }
+  return true;
+}
+
 // Sets the fields of `word` that depend on the punctuation around it in `text`.
 void ReadPunctuation(std::string_view text, TextWord& word) {
-  std::string_view before(text.begin(), word.source.begin());
-  const std::string_view mark = before.substr(0, before.find_last_not_of(" \t|") + 1);
-  if (mark.ends_with("●") || mark.ends_with("◆")) word.follows_filled_mark = true;
-  if (mark.ends_with("○") || mark.ends_with("◇")) word.follows_filled_mark = false;
+  const size_t offset = word.source.begin() - text.begin();
+  word.marks_before = ReadMarks(text, offset - 1, -1);
+  word.marks_after = ReadMarks(text, offset + word.source.size(), 1);
   if (!StartsWithDigit(word.source)) return;
-  bool has_currency = false;
-  for (const std::string_view symbol : {"$", "€", "£"}) {
-    if (!before.ends_with(symbol)) continue;
-    before.remove_suffix(symbol.size());
-    has_currency = true;
-  }
-  word.is_parenthesized = before.ends_with('(');
-  if (!word.is_parenthesized) return;
-  // A number without a unit or a separator can be a label, a year or a telephone's area code.
-  static const TextPattern kUnit(R"(^ ?(?:%|€)\))");
-  static const TextPattern kEnd(R"(^ ?[A-Za-z]{0,8}\))");
+  constexpr size_t kMaxPrefixByteCount = 16;
+  static const TextPattern kOpening(
+      R"(\( ?((?:[A-Z][A-Za-z.]{0,3} ?)?(?:\$|€|£|¥|₹) ?|(?:USD|CAD|AUD|EUR|GBP|CHF) ?)?\z)");
+  const auto opening = kOpening.FindFirstMatch(text.substr(0, offset),
+                                               offset - std::min(offset, kMaxPrefixByteCount));
+  word.is_parenthesized = opening.has_value();
+  if (!opening) return;
+  static const TextPattern kUnit(R"(^ ?(?:%|€) ?\))");
+  static const TextPattern kEnd(R"(^ ?[A-Za-z]{0,8} ?\))");
+  static const TextPattern kCellEnd(R"(^ ?\) *+(?:[|\t\r\n]|\z))");
+  const std::string_view before(text.begin(), (*opening)[0].begin() + 1);
   const std::string_view after(word.source.end(), text.end());
-  const bool is_amount = has_currency || word.source.contains(',');
-  word.is_loss = ((is_amount && kEnd.OccursIn(after)) || kUnit.OccursIn(after)) &&
+  const bool is_amount = !(*opening)[1].empty() || word.source.contains(',');
+  word.is_enclosed_amount = (is_amount && kEnd.OccursIn(after)) || kUnit.OccursIn(after);
+  // Any other number is a label or a telephone's area code, unless it fills a row's later cell.
+  const bool starts_row = before == "| (" || before.ends_with("\n| (") || before.ends_with("\f| (");
+  word.is_loss = (word.is_enclosed_amount || (!starts_row && kCellEnd.OccursIn(after))) &&
                  EndsWithLossParenthesis(before);
 }
 
-// A quotation has no table around its parentheses, and can omit bullets.
+// A quotation has no table around its parentheses, so any amount in them can be a loss.
 bool MatchesQuotedWord(const TextWord& word, const TextWord& quoted) {
   return word.key == quoted.key && (!word.is_loss || quoted.is_parenthesized) &&
-         (!word.follows_filled_mark || !quoted.follows_filled_mark ||
-          word.follows_filled_mark == quoted.follows_filled_mark);
+         (!quoted.is_enclosed_amount || word.is_parenthesized) &&
+         HaveSameMarks(word.marks_before, quoted.marks_before) &&
+         HaveSameMarks(word.marks_after, quoted.marks_after);
 }
 
 std::span<const TextWord> FindWords(std::span<const TextWord> all_words,

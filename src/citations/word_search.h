@@ -2,7 +2,7 @@
 
 // Finds whole words in any case and punctuation.
 
-#include <optional>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -13,10 +13,13 @@ namespace seqsplit {
 struct TextWord {
   std::u32string key;  // In lower case.
   std::string_view source;
-  bool is_parenthesized = false;  // A number as in "($5)" and "(5%)".
-  bool is_loss = false;           // Its parentheses make it negative.
-  // Whether a filled or a hollow bullet precedes it. In a form, that is a radio button's state.
-  std::optional<bool> follows_filled_mark;
+  bool is_parenthesized = false;    // A number as in "($5)", "(5%)" and "(5 days)".
+  bool is_enclosed_amount = false;  // As the first two are.
+  bool is_loss = false;             // Its parentheses make it negative.
+  // The filled and hollow marks on each side of it in its line, which in a form are the states of
+  // radio buttons. Each has two bits, and the nearest has the lowest.
+  uint16_t marks_before = 0;
+  uint16_t marks_after = 0;
 };
 
 // A letter of a script without case is a word by itself, because some of those have no spaces. So

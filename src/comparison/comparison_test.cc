@@ -104,7 +104,13 @@ TEST(ComparisonTest, ChangedValueIsNeverRenumbered) {
         "Pay under Section {} of the Loan Agreement.",
         "Pay under Sections {} and 9 (Tax) of the Lease.", "Pay under Code Section {}.",
         "See Article {} GDPR.", "GDPR Article {} applies.", "See § {} BGB.",
-        "See § {} Abs. 1 StGB.", "See Section {}, Housing Act 1988.",
+        "See § {} Abs. 1 StGB.", "See Article {} UK GDPR.", "UK GDPR Article {} applies.",
+        "See §\u00A0{}\u00A0BGB.", "See Article {}\nGDPR.", "See Article {} (GDPR).",
+        "See Fla. Stat. § {}.", "See 42 U.S.C. § {}.", "See § {} des Gesetzes.",
+        "The Loan Agreement (Section {}) applies.", "Regulation 2016/679 Article {} applies.",
+        "The Housing Act applies, except for section {}.", "See Article {}, Code civil.",
+        "See Section {} or Section 9 of the Lease.", "See Section {} et seq. of the Lease.",
+        "See Article {} (Data Protection Act) and Article 9.", "See Section {}, Housing Act 1988.",
         "See Section {} of the Agreement dated 1 May 2020."}) {
     for (const bool has_new_section : {false, true}) {
       for (int value = 2; value < 6; ++value) {
@@ -142,6 +148,19 @@ TEST(ComparisonTest, ReferenceFollowsOnlyItsOwnTarget) {
   EXPECT_THAT(DescribeChanges(BuildContract("See Section 4 of this lease.", false),
                               BuildContract("See Section 5 of this lease.", true)),
               testing::Contains("reference_renumbered: 4 -> 5"));
+}
+
+TEST(ComparisonTest, ReferenceAmongOrdinaryWordsIsRenumbered) {
+  for (const char* format :
+       {"See Section {}.", "Section {} survives.", "Subject to Section {}, Buyer shall pay.",
+        "It is due under Section {}(a) (Law) and Section 1.", "Pay (see Section {}) now.",
+        "Under Sections 1 and {}, the Buyer may pay.", "The Act and Section {} hereof apply.",
+        "EXCEPT AS IN SECTION {}, NO WARRANTY APPLIES.", "Pay under clause {} within 5 days."}) {
+    EXPECT_THAT(DescribeChanges(BuildContract(fmt::format(fmt::runtime(format), 4), false),
+                                BuildContract(fmt::format(fmt::runtime(format), 5), true)),
+                testing::Contains("reference_renumbered: 4 -> 5"))
+        << format;
+  }
 }
 
 TEST(ComparisonTest, ReportsAnEditInsideAMovedSection) {

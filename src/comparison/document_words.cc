@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "comparison/internal_references.h"
 #include "selection/section_index.h"
 #include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
@@ -200,27 +201,6 @@ void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view te
                 [&](const ComparedWord& word) { return notation.contains(word.text.begin()); });
 }
 
-// Returns whether `reference`, a view of `text`, can name a part of another document, as in
-// "Section 2 of the Loan Agreement", "Code Section 2", "§ 2 BGB" and "Section 2, Housing Act".
-bool CanBeExternalReference(std::string_view text, std::string_view reference) {
-  constexpr size_t kMaxContextByteCount = 200;
-  static const TextPattern kAfter(
-      R"(^(?:\s?\([^()]*+\)|(?:,?\s(?:and|or|to|through|&)|,)\s(?:[A-Za-z]+\s)?\d[\d.]*+)"
-      R"(|\s(?:Abs|Nr|Satz|para|lit)\.?\s\w{1,3}+)*+,?\s++)"
-      R"((?:there(?:of|to|in)|of\s++(?!this\b|these\b|the\sAgreement\b(?!,?\s(?:dated|of)\b)))"
-      R"(|(?:to|in|under)\s++(?:the\s++)?+(?!Agreement\b(?!,?\s(?:dated|of)\b))[A-Z])"
-      R"(|(?<= )(?:[A-Z][a-z]*+[A-Z]\w*+(?! [A-Z]{2})|(?:[A-Z][\w']*+\s(?:(?:and|of)\s)?){0,6})"
-      R"((?:Act|Code|Regulations?|Directive|Ordinance|Convention|Treaty)\b)))");
-  static const TextPattern kBefore(
-      R"((?:[a-z,] [A-Z][\w']*+|Act|Code|U\.?S\.?C\.?|C\.?F\.?R\.?),?\s\z)"
-      R"(|(?<![A-Z] )\b[A-Z][a-z]*+[A-Z]\w*+,? \z)");
-  const std::string_view before(text.begin(), reference.begin());
-  return kAfter.OccursIn(
-             std::string_view(reference.end(), text.end()).substr(0, kMaxContextByteCount)) ||
-         kBefore.OccursIn(
-             before.substr(before.size() - std::min(before.size(), kMaxContextByteCount)));
-}
-
 // A row whose cells are all empty has no meaning. Accepting a row's deletion leaves one.
 void RemoveEmptyRows(std::vector<ComparedWord>& words, std::string_view text) {
   static const TextPattern kEmptyRow(R"((?<![^\n])\f*+\|(?:[ \f]++\|)++(?![^\n]))");
@@ -238,9 +218,9 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
       words(SplitWords(text, keys)) {
   MarkSeparators(words);
   MarkLabels(words, outline);
-  for (const SectionReference& reference : ListSectionReferences(text)) {
+  for (const SectionReference& reference : ListInternalReferences(text, outline)) {
     const WordSpan reference_words = SelectWords(words, reference.text);
-    if (!reference_words.empty() && !CanBeExternalReference(text, reference.text))
+    if (!reference_words.empty())
       reference_labels[reference_words.back().text.data()] = reference.label;
   }
   for (const SectionStart& section : outline.GetSections()) {

@@ -182,6 +182,14 @@ TEST(FieldExtractionTest, GivesNoPageForAnotherDateOrSign) {
         {"-.5%", ".5%"}})
     EXPECT_FALSE(has_page(stated_value, value)) << stated_value;
   EXPECT_TRUE(has_page("January 1, 2025 – December 31, 2027", "2027-12-31"));
+  for (const char* prefix : {"$1,500 | ", "Invoice 1042 ", "4 | 12 | ", "4 12 ", "1042 12 "}) {
+    for (const std::string date : {"03/01/2027", "2027-03-01", "March 1, 2027", "2027年3月1日"}) {
+      EXPECT_TRUE(has_page(prefix + date, "2027-03-01")) << prefix << date;
+      EXPECT_FALSE(has_page(prefix + date, "2027-01-01")) << prefix << date;
+    }
+  }
+  EXPECT_FALSE(has_page("4 | 12 | 2027-03-01", "2027-04-12"));
+  EXPECT_FALSE(has_page("| Net income | (500) |", 500));
   EXPECT_FALSE(has_page("5%", "-5%"));
   EXPECT_FALSE(has_page("-5%", "5%"));
   EXPECT_FALSE(has_page("-$500", 500));

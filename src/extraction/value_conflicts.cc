@@ -13,11 +13,21 @@ namespace {
 
 using Date = std::array<std::u32string, 3>;  // The year, the month and the day.
 
+// Returns whether three consecutive numbers can be one date: one of them is a month's name, or both
+// gaps have the same separator. Otherwise the first can be an amount, as in "$1,500 | 03/01/2027".
+bool HasDateSeparators(std::span<const TextWord, 3> numbers) {
+  static const TextPattern kDate(
+      R"(^\d++(?:\s*+([-./]|‐|‑|–|⁄)\s*+\d++\s*+\1\s*+| \d++ |\s*+年\s*+\d++\s*+月\s*+)\z)");
+  return std::ranges::any_of(numbers, IsMonthName) ||
+         kDate.OccursIn({numbers[0].source.begin(), numbers[2].source.begin()});
+}
+
 // Returns the readings of each date. "3/1/2027" has two. "March 2027" and "March 1" have an empty
 // part.
 std::vector<std::set<Date>> ListDates(std::vector<TextWord> words) {
   std::erase_if(words, [](const TextWord& word) {
-    return word.key == U"/" || word.key == U"day" || word.key == U"of" || word.key == U"the";
+    return word.key == U"/" || word.key == U"day" || word.key == U"of" || word.key == U"the" ||
+           word.key == U"⁄" || word.key == U"年" || word.key == U"月";
   });
   const auto is_number = [&](size_t index) {
     return index < words.size() && IsNumber(words[index]);
@@ -33,14 +43,15 @@ std::vector<std::set<Date>> ListDates(std::vector<TextWord> words) {
   for (size_t index = 0; index < words.size(); ++index) {
     std::set<Date> readings;
     const auto add_reading = [&](size_t year, size_t month, size_t day) {
-      if (is_year(year) && is_month(month) && is_day(day))
+      if (is_year(year) && is_month(month) && is_day(day) &&
+ HasDateSeparators(std::span(words).subspan(index).first<3>()))
         readings.insert({words[year].key, words[month].key, words[day].key});
     };
     add_reading(index + 2, index, index + 1);
     add_reading(index + 2, index + 1, index);
     if (is_day(index + 1)) add_reading(index, index + 1, index + 2);
     if (!readings.empty()) {
-      index += 2;
+      ++index;  // The third number can start the next date, as in "4 12 2027-03-01".
     } else if (IsMonthName(words[index])) {
       const size_t day = is_day(index + 1) ? index + 1 : index - 1;
       readings.insert({is_year(index + 1) ? words[index + 1].key : U"", words[index].key,
@@ -63,7 +74,8 @@ bool HasDateConflict(const std::vector<TextWord>& passage, const std::vector<Tex
   });
 }
 
-// Returns each number with whether it is negative. One in parentheses can be either.
+// Returns each number with whether it is negative. One in parentheses can be either, unless it is
+// a table's loss.
 std::set<std::pair<std::u32string, bool>> ListSignedNumbers(std::string_view text,
                                                             const std::vector<TextWord>& words) {
   constexpr size_t kMaxPrefixByteCount = 24;
@@ -78,7 +90,7 @@ std::set<std::pair<std::u32string, bool>> ListSignedNumbers(std::string_view tex
         text.substr(0, offset).substr(offset - std::min(offset, kMaxPrefixByteCount)));
     // A leading point is a part of its word, except after a minus sign.
     const std::u32string key = word.key.substr(word.key[0] == '.');
-    numbers.emplace(key, kMinus.OccursIn(prefix));
+    numbers.emplace(key, word.is_loss || kMinus.OccursIn(prefix));
     if (kParenthesis.OccursIn(prefix)) numbers.emplace(key, true);
   }
   return numbers;

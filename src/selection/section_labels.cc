@@ -93,20 +93,36 @@ std::set<std::string> ListCitedLabels(std::string_view text) {
 
 std::vector<SectionReference> ListSectionReferences(std::string_view text) {
   static const std::string kNumber = R"((\d+(?:\.\d+)*|(?!I [a-z])(?:[IVX]+|[A-Z])\b))";
+  static const std::string kQuotedLetter = R"re((?:(?:"|“)(?=\w{1,4}(?:-\d++)?[.,]?(?:"|”)))?)re";
   static const TextPattern kFirst(std::string("(?<![A-Za-z])(?:(?:§)?(") + kSectionWord + ")|(" +
-                                  kAttachmentWord + R"()(s)?)(?:(?<=§)|\b)(?: |\xC2\xA0)*)" +
-                                  kNumber);
-  static const TextPattern kNext(R"(^(?:,? (and|or|to|through|&) |, ))" + kNumber);
+                                  kAttachmentWord + R"()(s)?)(?:(?<=§)|\b)(?: \f?|\xC2\xA0)*)" +
+                                  kQuotedLetter + kNumber);
+  // A number can have list items and a title, as in "Sections 3(a) and (b) (Fees) and 19".
+  static const TextPattern kNext(
+      R"re(^(?:"|”)?(?:(?:,? (?:and|or) |, | )?\(\w{1,4}\))*+(?: \([A-Z][^()]{1,80}+\))?+)re"
+      R"((?:,?\s++(and/or|and|or|to|through|&)\s++|,\s))" +
+      kQuotedLetter + kNumber);
+  static const TextPattern kReferenceEnd(
+      R"(^(?:[.,;:)](?!\d)|\(\w{1,4}\)|\s*+\z|\s++(?:\([A-Z]|of this\b)"
+      R"(|(?:here(?:of|in|to)|above|below|shall|will|applies|apply|and|or)\b)))");
   std::vector<SectionReference> references;
   for (const auto& [whole, section_word, attachment_word, plural, number] :
        kFirst.FindAllMatches(text)) {
     references.push_back({FormatLabel(attachment_word, number), whole});
-    bool is_list = section_word.ends_with('s') || !plural.empty() || whole.starts_with("§§");
-    while (is_list) {
-      const auto next = kNext.FindFirstMatch({references.back().text.end(), text.end()});
-      if (!next) break;
-      references.push_back({FormatLabel(attachment_word, (*next)[2]), (*next)[2]});
-      is_list = (*next)[1].empty();
+    const bool is_plural = section_word.ends_with('s') || section_word.ends_with('S') ||
+                           !plural.empty() || whole.starts_with("§§");
+    while (const auto next = kNext.FindFirstMatch({references.back().text.end(), text.end()})) {
+      const std::string_view conjunction = (*next)[1];
+      const std::string_view next_number = (*next)[2];
+      // A quantity or an initial can follow a singular, as in "under Section 4.1, 30 days".
+      const bool has_same_form =
+          (next_number[0] <= '9') == (number[0] <= '9') &&
+          std::ranges::count(next_number, '.') == std::ranges::count(number, '.');
+      if (!is_plural && (!has_same_form || (conjunction.empty() && !number.contains('.')) ||
+                         !kReferenceEnd.OccursIn({next_number.end(), text.end()})))
+        break;
+      references.push_back({FormatLabel(attachment_word, next_number), next_number});
+      if (!conjunction.empty()) break;
     }
   }
   return references;

@@ -27,7 +27,8 @@ struct SectionReference {
   std::string_view text;
 };
 
-// Unlike ListCitedLabels, returns numbers of any length, and each number of "Sections 4 and 5".
+// Unlike ListCitedLabels, returns numbers of any length, and each number of "Sections 4 and 5"
+// or "Section 4(a) or 5".
 std::vector<SectionReference> ListSectionReferences(std::string_view text);
 
 // Returns the labels that a user's request names, as in "explain exhibit b" or "what does 7.2 say".

@@ -17,6 +17,16 @@ window.fetch = async (url, options) => {
   return originalFetch(url, { ...options, body });
 };
 """
+# A schema makes `arguments[0]` the text of each answer.
+FORCE_ANSWER_SCRIPT = """
+const format = { type: "json_schema", name: "answer", schema: { const: arguments[0] } };
+const originalFetch = window.fetch;
+window.fetch = (url, options) => {
+  if (!url.endsWith("/v1/responses")) return originalFetch(url, options);
+  const body = JSON.stringify({ ...JSON.parse(options.body), text: { format } });
+  return originalFetch(url, { ...options, body });
+};
+"""
 DROP_SCRIPT = """
 const dataTransfer = new DataTransfer();
 const bytes = Uint8Array.from(atob(arguments[1]), (character) => character.charCodeAt(0));

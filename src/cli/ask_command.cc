@@ -102,6 +102,7 @@ Status AskQuestion(const AskOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(failover.node_urls,
                             ListFailoverUrls(endpoints, failover.retry_timeout));
   AnswerPrinter printer(options.print);
+  const auto start_time = std::chrono::steady_clock::now();
   const Result<std::string> node_url = StreamChatCompletion(
       failover, BuildRequestBody(options, BuildDocumentParts(documents)),
       {.on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
@@ -109,15 +110,20 @@ Status AskQuestion(const AskOptions& options) {
        .on_longer_deadline = std::bind_front(&AnswerPrinter::PrintLongerDeadline, &printer),
        .on_progress = std::bind_front(&AnswerPrinter::PrintProgress, &printer)});
   printer.PrintEnd();
+  const auto name_deadline_option = [](const Error& error) {
+    if (error.code != ErrorCode::kDeadlineUnreachable) return error;
+    return MakeError(error.code, "{} with the option --deadline-ms", error.message).error();
+  };
   // With a token limit, that limit can be the cause of the refusal, and the steps would ignore it.
   if (!node_url && node_url.error().code == ErrorCode::kLimitExceeded &&
-      printer.GetResponseId().empty() && !options.min_tokens && !options.max_tokens)
-    return PrintSectionedAnswer(failover, documents, options.arguments.question, options.print);
-  if (!node_url && node_url.error().code == ErrorCode::kDeadlineUnreachable) {
-    return MakeError(node_url.error().code, "{} with the option --deadline-ms",
-                     node_url.error().message);
+      printer.GetResponseId().empty() && !options.min_tokens && !options.max_tokens) {
+    if (options.deadline_ms)
+      failover.end_time = start_time + std::chrono::milliseconds(*options.deadline_ms);
+    const Status status =
+        PrintSectionedAnswer(failover, documents, options.arguments.question, options.print);
+    return status ? status : std::unexpected(name_deadline_option(status.error()));
   }
-  if (!node_url) return std::unexpected(node_url.error());
+  if (!node_url) return std::unexpected(name_deadline_option(node_url.error()));
 
   endpoints.urls.insert(endpoints.urls.begin(), *node_url);
   const Result<json> sources =

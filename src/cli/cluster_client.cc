@@ -142,7 +142,7 @@ Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& r
     } else {
       failures += "\n  " + reply.error().message;
     }
-    if (is_change) break;
+    if (is_change && !request.is_idempotent) break;
   }
   if (endpoints.ca_file.empty() && failures.contains("certificate")) {
     failures += "\n  Pass the cluster's ca.crt as --ca-file.";
@@ -150,19 +150,27 @@ Result<json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& r
   return MakeError(ErrorCode::kUnavailable, "no node can answer:{}", failures);
 }
 
+Result<json> RetryRequest(const ClusterEndpoints& endpoints, const JsonRequest& request,
+                          std::chrono::milliseconds retry_timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Result<json> reply = RequestJson(endpoints, request);
+    if (reply || reply.error().code != ErrorCode::kUnavailable ||
+        std::chrono::steady_clock::now() >= deadline)
+      return reply;
+    if (is_first_attempt) fmt::print(stderr, "seqsplit: retrying: {}\n", reply.error().message);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 Result<std::vector<std::string>> ListFailoverUrls(const ClusterEndpoints& endpoints,
                                                   std::chrono::milliseconds retry_timeout) {
   std::vector<std::string> urls = endpoints.urls;
   if (urls.size() > 1) return urls;
-  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
-  Result<json> status;
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
-    status = RequestJson(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout});
-    if (status || status.error().code != ErrorCode::kUnavailable) break;
-    if (std::chrono::steady_clock::now() >= deadline) return std::unexpected(status.error());
-    if (is_first_attempt) fmt::print(stderr, "seqsplit: retrying: {}\n", status.error().message);
-    std::this_thread::sleep_for(kRetryDelay);
-  }
+  const Result<json> status =
+      RetryRequest(endpoints, {.path = "/v1/cluster", .timeout = kStatusTimeout}, retry_timeout);
+  if (!status && status.error().code == ErrorCode::kUnavailable)
+    return std::unexpected(status.error());
   const json nodes = ExtractNodeUrls(status.value_or(json()).dump());
   // Through a tunnel or a proxy, a listed address can belong to another service, which only a
   // certificate would reveal.

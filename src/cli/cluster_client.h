@@ -37,12 +37,18 @@ struct JsonRequest {
   std::string path;
   nlohmann::json body;  // Null for none.
   std::chrono::milliseconds timeout = std::chrono::seconds(15);
-  std::string binary_body;  // Sent if `body` is null.
+  std::string binary_body;     // Sent if `body` is null.
+  bool is_idempotent = false;  // It fails over like a GET.
 };
 
 // Sends `request` to the first URL whose node is available, and returns the body of its reply.
 // Fails with the server's message for a status other than 2xx, and with kUnavailable without one.
 Result<nlohmann::json> RequestJson(const ClusterEndpoints& endpoints, const JsonRequest& request);
+
+// As RequestJson, but repeats an idempotent `request` while no node is available, until
+// `retry_timeout` has passed.
+Result<nlohmann::json> RetryRequest(const ClusterEndpoints& endpoints, const JsonRequest& request,
+                                    std::chrono::milliseconds retry_timeout);
 
 // Returns `endpoints.urls`. If that is one URL, appends the others that its node lists; plain
 // HTTP ones only if it is a listed plain HTTP URL itself. Fails with kUnavailable if that node

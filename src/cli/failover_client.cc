@@ -86,6 +86,10 @@ class FailoverStream {
     while (true) {
       const AttemptFailure failure = RunAttempt(urls_.front());
       if (is_done_) return urls_.front();
+      if (Clock::now() >= options_.end_time) {
+        return MakeError(ErrorCode::kDeadlineUnreachable,
+                         "The answer did not start before its deadline. Allow more time");
+      }
       if (failure.suggested_deadline.count() > 0 && observer_.on_longer_deadline &&
           !body_.contains("deadline_ms")) {
         body_["deadline_ms"] = failure.suggested_deadline.count();
@@ -151,7 +155,8 @@ class FailoverStream {
     // A node sends nothing before the first token, so a second connection tests that it is alive.
     NodeMonitor monitor(node_url, options_.ca_file);
     request.should_continue = [&](milliseconds silence) {
-      if (is_done_ || handover_index_ || stream_failure_) return false;
+      if (is_done_ || handover_index_ || stream_failure_ || Clock::now() >= options_.end_time)
+        return false;
       return has_stream_started ? silence < kClientSilenceTimeout : monitor.PollNode();
     };
 

@@ -21,6 +21,8 @@ struct FailoverOptions {
   // A paused stream ends then too if its node is cut off, and else after ten times as long, because
   // a context can take minutes to rebuild.
   std::chrono::milliseconds retry_timeout = std::chrono::seconds(60);
+  // The call fails with kDeadlineUnreachable at this time. An observer can postpone it.
+  std::chrono::steady_clock::time_point end_time = std::chrono::steady_clock::time_point::max();
 };
 
 struct StreamObserver {

@@ -18,10 +18,16 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
   json body = {{"question", question}};
   for (const PromptDocument& document : documents)
     body["documents"].push_back({{"name", document.name}, {"text", document.text}});
+  using std::chrono::milliseconds;
+  const auto retry_timeout = std::min(
+      failover.retry_timeout,
+      std::chrono::floor<milliseconds>(failover.end_time - std::chrono::steady_clock::now()));
   TemporaryReview temporary_review(endpoints, path);
   SEQSPLIT_ASSIGN_OR_RETURN(
       const json review,
-      RequestJson(endpoints, {.method = "PUT", .path = path, .body = std::move(body)}));
+      RetryRequest(endpoints,
+                   {.method = "PUT", .path = path, .body = std::move(body), .is_idempotent = true},
+                   retry_timeout));
   const int section_count = review.value("section_count", 0);
   if (!options.is_quiet) {
     fmt::print(stderr, "seqsplit: the text exceeds the context limit; reading it in {} sections\n",
@@ -30,6 +36,8 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
 
   int read_count = 0;
   const auto print_event = [&](const json& event) {
+    if (event.value("/result/type"_json_pointer, "") == "answer")
+      failover.end_time = std::chrono::steady_clock::time_point::max();
     if (options.prints_json) fmt::print("{}\n", event.dump());
     const json result =
         options.prints_json ? json::object() : event.value("result", json::object());

@@ -6,7 +6,8 @@
 namespace seqsplit {
 
 // Answers `question` section by section, for documents that no context holds. Prints the answer to
-// standard output, and the progress, the notes and the method to standard error.
+// standard output, and the progress, the notes and the method to standard error. Fails with
+// kDeadlineUnreachable if the answer is not there at `failover.end_time`.
 Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocument> documents,
                             const std::string& question, const PrintOptions& options);
 

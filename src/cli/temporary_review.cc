@@ -32,8 +32,8 @@ Status TemporaryReview::DeleteReview(const std::string& first_url) {
   if (std::exchange(has_attempted_deletion_, true)) return {};
   ClusterEndpoints endpoints = endpoints_;
   if (!first_url.empty()) endpoints.urls.insert(endpoints.urls.begin(), first_url);
-  const auto reply =
-      RequestJson(endpoints, {.method = "DELETE", .path = path_ + "?keep_records=true"});
+  const auto reply = RequestJson(
+      endpoints, {.method = "DELETE", .path = path_ + "?keep_records=true", .is_idempotent = true});
   if (reply || reply.error().code == ErrorCode::kInvalidArgument) return {};  // As for a 404.
   return MakeError(reply.error().code,
                    "the documents' text can remain in {}; delete it under Reviews on the page: {}",

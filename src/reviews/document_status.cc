@@ -36,11 +36,24 @@ Review AddDocumentStatus(const ReviewStore& store, Library& library, Review revi
               : "Some machines are off, so it is unknown whether this file still exists.");
       continue;
     }
+    document.has_file = true;
     if (is_table) document.name = GetFileLabel(*file);
     if (listed == table->files.end()) table = library.ListFiles(file->owner_id).value_or(table);
   }
   if (is_table) DistinguishEqualNames(review.documents);
   return review;
+}
+
+Result<ReviewResults> ReadCurrentResults(const ReviewStore& store, const Review& review) {
+  SEQSPLIT_ASSIGN_OR_RETURN(ReviewResults results, store.ReadResults(review.id));
+  for (const ReviewDocument& document : review.documents) {
+    if (!document.has_file) continue;
+    for (const ReviewColumn& column : review.columns) {
+      const auto cell = results.find(FormatCellId(document, column));
+      if (cell != results.end() && IsMissingFileCell(cell->second)) results.erase(cell);
+    }
+  }
+  return results;
 }
 
 }  // namespace seqsplit

@@ -21,6 +21,7 @@ struct ReviewDocument {
   std::string file_id;  // Of a stored file. Otherwise `text` is set.
   std::string text;
   std::vector<std::string> warnings;  // Of its conversion.
+  bool has_file = false;  // Set by AddDocumentStatus if `file_id` is readable now. Not stored.
 };
 
 struct ReviewColumn {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/json_structure.h"
+#include "library/blob_records.h"
 #include "library/object_deletions.h"
 
 namespace seqsplit {
@@ -45,7 +46,8 @@ auto GetDefinitionOrder(const FileInfo& file) {
 
 void MergeResult(const std::string& id, json result, ReviewResults& results) {
   const auto get_order = [](const json& value) {
-    return std::pair(GetInteger(value, kRestoreVersionField), GetInteger(value, "revision"));
+    return std::pair(GetInteger(value, kRestoreVersionField),
+                     std::pair(GetInteger(value, "revision"), !IsMissingFileCell(value)));
   };
   json& current = results[id];
   auto order = get_order(result);
@@ -102,6 +104,15 @@ std::unexpected<Error> MakeContentionError(std::string_view id) {
 }
 
 }  // namespace
+
+// Every release stores only the message.
+bool IsMissingFileCell(const json& result) {
+  const auto error = result.find("error");
+  if (error == result.end() || !error->is_string()) return false;
+  const auto& message = error->get_ref<const std::string&>();
+  return message == MakeUnknownFileError().error().message ||
+         (message.starts_with("'file-") && message.ends_with("' was not found."));
+}
 
 Result<std::shared_ptr<const FileTable>> ReviewStore::ReadFileTable() const {
   if (owner_id_ != user_.person_id) return library_.ListFiles(owner_id_);

@@ -17,6 +17,9 @@ struct StoredDefinition {
   int64_t revision = 0;
 };
 
+// Returns whether `result` is a cell that failed because FindDocumentFile found no file.
+bool IsMissingFileCell(const nlohmann::json& result);
+
 class ReviewStore {
  public:
   // `owner_id` is the ID of `user`, or of a matter that `user` may read.
@@ -45,8 +48,8 @@ class ReviewStore {
   Result<ReviewResults> ReadResults(const std::string& review_id) const;
 
   // Adds `results`, also while another node adds others. Of two with one ID, that of the later
-  // cluster remains, and then the one with the higher "revision". Fails with kNotFound if the
-  // review has been deleted.
+  // cluster remains, and then the one with the higher "revision", and then the one that has read
+  // its file. Fails with kNotFound if the review has been deleted.
   Status AddResults(const std::string& review_id, ReviewResults results) const;
 
   // Adds `result` with a "revision" that exceeds all earlier ones of its "id", and returns it.

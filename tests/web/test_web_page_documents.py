@@ -6,7 +6,7 @@ from email.message import EmailMessage
 
 from answers.test_citation_documents import DEPOSIT_QUESTION, LEASE_WITH_LABEL, find_deposit_match
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, build_pdf
-from browser_support import read_responses
+from browser_support import FORCE_ANSWER_SCRIPT, read_responses
 from document_support import build_annotated_docx
 from local_cluster import wait_until
 
@@ -70,15 +70,6 @@ def test_every_document_reaches_the_model_and_has_its_own_pages(cluster, page, s
 
 
 def test_page_and_export_show_where_each_citation_is(page, staff_key, tmp_path):
-    force_answer_script = """
-    const format = { type: "json_schema", name: "answer", schema: { const: arguments[0] } };
-    const originalFetch = window.fetch;
-    window.fetch = (url, options) => {
-      if (!url.endsWith("/v1/responses")) return originalFetch(url, options);
-      const body = JSON.stringify({ ...JSON.parse(options.body), text: { format } });
-      return originalFetch(url, { ...options, body });
-    };
-    """
     labels_by_text = {
         "The Harlow agreement says “liability is limited”": "hosting.pdf, page 2",
         " on page 9": "the passage is in hosting.pdf, page 2",
@@ -90,7 +81,7 @@ def test_page_and_export_show_where_each_citation_is(page, staff_key, tmp_path):
     text = "The fee is [deleted: $700] $900 [comment by Ana: Say $800.]"
     page.drop_file("harlow.txt", build_annotated_docx(text))
     page.drop_file("hosting.pdf", build_pdf(["Pay $900.", "Our liability is limited to $900."]))
-    page.browser.execute_script(force_answer_script, f" {''.join(labels_by_text)} ")
+    page.browser.execute_script(FORCE_ANSWER_SCRIPT, f" {''.join(labels_by_text)} ")
     page.ask_question("Is the fee $50?", token_count=None)
     page.find(".turn.checked")
     expected = "".join(f"{text} [{label}]" for text, label in labels_by_text.items())

@@ -2,6 +2,7 @@
 
 import pytest
 from api_support import build_pdf
+from browser_support import FORCE_ANSWER_SCRIPT
 from document_support import encode_image, scan_first_page
 from library_support import LibraryUser
 from local_cluster import wait_until
@@ -36,15 +37,6 @@ window.fetch = async (url, options) => {
   const response = await innerFetch(url, options);
   return isHeld ? new Promise((_, reject) => heldReplies.push(reject)) : response;
 };
-"""
-CITATION_SCRIPT = """
-const { Turn } = await import("/assets/turn.js");
-const { createSearchEvidence } = await import("/assets/search_evidence.js");
-const [answer, hits, citations] = arguments;
-const turn = new Turn("Rent?", {});
-turn.appendText(answer);
-turn.showEvidence(createSearchEvidence(null, hits, { citations }));
-return [".answer", ".evidence"].map((selector) => turn.find(selector).textContent);
 """
 # Repeats the only file of a list.
 LONG_LIST_SCRIPT = """
@@ -275,16 +267,17 @@ def test_search_answers_a_question_over_the_matter(page, ana, lease_id):
     assert page.find(".turn").find_element("css selector", ".no-document").get_property("hidden")
 
 
-def test_citation_of_a_search_answer_has_the_page_of_its_hit(cluster, page):
-    page.browser.get(cluster.nodes[0].url)
-    hits = [{"filename": f"{n}.pdf", "page": n, "text": "Rent is\n$5."} for n in (4, 7)]
-    location = {"origin": "text", "file": "7.pdf", "page": 7, "text": "$5"}
-    citations = [
-        {"text": "$5", "answer_offset": 0, "match": location, "locations": [location]},
-        {"text": "$6", "answer_offset": 6, "match": None, "locations": []},
-    ]
-    texts = page.browser.execute_script(CITATION_SCRIPT, "$5 or $6", hits, citations)
-    assert texts == ["$5 [7.pdf, page 7] or $6", "Not found in the document: $6"]
+def test_citation_of_a_search_answer_has_the_page_of_its_hit(page, ana):
+    for page_number, fee in [(4, "$4"), (7, "$5")]:
+        pages = [FILLER] * (page_number - 1) + [f"{PARKING_CLAUSE} A twelfth bicycle costs {fee}."]
+        ana.upload_file(ana.matter_id, build_pdf(pages), filename=f"{fee[1:]}.pdf")
+    open_page(page, ana, f"matter/{ana.matter_id}/ask")
+    page.find(".search-hint")
+    page.browser.execute_script(FORCE_ANSWER_SCRIPT, " $5 or $4 or $6 ")
+    page.ask_question("What does a twelfth bicycle cost?", token_count=None)
+    page.wait_for_text(".evidence", "Not found")
+    assert page.get_texts(".answer") == ['" $5 [5.pdf, page 7] or $4 [4.pdf, page 4] or $6 "']
+    assert page.get_texts(".evidence") == ["Not found in the document: $6"]
 
 
 def test_citation_of_a_search_answer_finds_its_hit_by_path(cluster, page):

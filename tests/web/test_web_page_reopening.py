@@ -1,10 +1,16 @@
-"""After an outage during its opening, a conversation's link opens it again."""
+"""A stored conversation opens again after an outage, and after its person has left a matter."""
 
 import signal
 
+from library_support import LibraryUser
 from local_cluster import wait_until
 
-from web.test_web_page_history import FAST_CLOCK_SCRIPT, HOLD_REQUESTS_SCRIPT, ask_and_wait
+from web.test_web_page_history import (
+    FAST_CLOCK_SCRIPT,
+    HOLD_REQUESTS_SCRIPT,
+    ask_and_wait,
+    wait_until_idle,
+)
 
 
 def open_twice(start_cluster, page, has_outage):
@@ -38,3 +44,29 @@ def test_conversation_opens_after_an_outage(start_cluster, page):
 
 def test_conversation_opens_without_an_outage(start_cluster, page):
     assert open_twice(start_cluster, page, has_outage=False) == ["Rent?"]
+
+
+def test_page_does_not_call_a_former_members_conversation_deleted(cluster, page):
+    ana, ben = LibraryUser(cluster, "Ana"), LibraryUser(cluster, "Ben")
+    matter_id = ana.create_matter()
+    ana.set_member(matter_id, ben, "read")
+    file_id = ana.upload_file(matter_id, b"The rent is 900.")["id"]
+    page.sign_in(f"{ben.node.url}/#matter/{matter_id}/ask/{file_id}", ben.api_key)
+    page.wait_for_text(".attachments", "a.txt")
+    wait_until_idle(page)
+    page.ask_question("Rent?", 8)
+    page.wait_for_answers(1)
+    ana.set_member(matter_id, ben, None)
+    page.browser.refresh()
+    page.wait_for_answers(1)
+    wait_until_idle(page)
+    page.browser.execute_script("window.tokenCount = 8")
+    page.find(".regenerate").click()
+    wait_until_idle(page)
+    notices = page.get_texts(".chat .notices .error")
+    assert notices == ["No file with this ID exists here."]
+
+    [record] = ben.request_json("GET", "/v1/records")["data"]
+    ben.request_json("DELETE", f"/v1/records/{record['id']}")
+    page.ask_question("Why?", 8)
+    page.wait_for_text(".chat .notices .error", "This conversation was deleted")

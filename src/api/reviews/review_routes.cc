@@ -62,7 +62,8 @@ Result<Review> ReadReview(const RequestContext& context) {
 }
 
 ApiResult<HttpResponse> BuildReviewResponse(const RequestContext& context, const Review& review) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, OpenStore(context).ReadResults(review.id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results,
+                            ReadCurrentResults(OpenStore(context), review));
   return BuildJsonResponse(FormatReview(review, results));
 }
 
@@ -262,8 +263,8 @@ RouteResult StartRun(std::shared_ptr<SharedQuota> run_quota, RequestContext& con
                                co_await run_quota->AcquirePermit(context.principal.id, 1));
   const ReviewStore store = OpenStore(context);
   const auto read_review = [&](Library&) { return ReadReview(context); };
-  const auto read_results = [&](Library&) { return store.ReadResults(context.id); };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Review review, co_await RunOnLibrary(context, read_review));
+  const auto read_results = [&](Library&) { return ReadCurrentResults(store, review); };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(ReviewResults results, co_await RunOnLibrary(context, read_results));
   co_return co_await RunReview(context, store, review, std::move(results), is_streamed);
 }
@@ -303,7 +304,8 @@ ApiResult<HttpResponse> ExportReview(RequestContext& context, Library& /*library
   SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
   if (review.columns.empty())
     return MakeError(ErrorCode::kInvalidArgument, "The review '{}' is no table.", review.id);
-  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, OpenStore(context).ReadResults(review.id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results,
+                            ReadCurrentResults(OpenStore(context), review));
   const std::string format = context.GetRequest().GetQueryValue("format");
   SEQSPLIT_ASSIGN_OR_RETURN(std::string bytes,
                             FormatTable(format, BuildReviewRows(review, results)));

@@ -17,6 +17,7 @@ import { showMatter } from "./matter_view.js";
 import { showProgramRecords } from "./program_records.js";
 import { prepareSignInForm, showSignInForm } from "./sign_in_form.js";
 import { hasUnfinishedUploads } from "./upload_queue.js";
+import { findOpenEditor } from "./review_editor.js";
 import { showReviews } from "./reviews.js";
 
 const KEY_STORAGE_NAME = "seqsplit_api_key";
@@ -41,6 +42,10 @@ function forgetKey() {
 function confirmLeaving() {
   const question = "Your last question or file is not saved yet. Discard it?";
   return !conversation?.hasUnstoredInput() || confirm(question);
+}
+
+function confirmLeavingEditor() {
+  return !findOpenEditor()?.hasUnstoredInput() || confirm("This table's questions and files are not saved yet. Discard them?");
 }
 
 // The reload removes every document and answer from the page.
@@ -91,7 +96,7 @@ async function signIn(apiKey, storage) {
     if (target.closest("#conversations a")?.hash === location.hash && !conversation?.lastRecordId) showView();
   };
   window.onbeforeunload = (event) => {
-    if (conversation?.hasUnstoredInput() || hasUnfinishedUploads()) event.preventDefault();
+    if (conversation?.hasUnstoredInput() || findOpenEditor()?.hasUnstoredInput() || hasUnfinishedUploads()) event.preventDefault();
   };
   await showView();
 }
@@ -124,6 +129,7 @@ function parseHash() {
 }
 
 async function showView() {
+  if (!confirmLeavingEditor()) return history.replaceState(null, "", findOpenEditor().url);
   const { matterId, parts } = parseHash();
   const [name, id, recordId, mode] = parts;
   const views = account.admin ? ["records", "dashboard", "audit", "keys"] : ["records"];
@@ -221,7 +227,7 @@ async function confirmDeletion(id, title) {
   if (!confirmConversationDeletion(title)) return;
   if (id === conversation.id) {
     openNewConversation();
-    showNewConversation();
+    if (!findOpenEditor()) showNewConversation();
   }
   try {
     conversation.showNotices(...createUnreachedNotices(await deleteConversation(client, id)));
@@ -233,7 +239,7 @@ async function confirmDeletion(id, title) {
 
 getElement("sign-out").onclick = async () => {
   if (hasUnfinishedUploads() && !confirm("Some files are not saved in their matter yet. Sign out anyway?")) return;
-  if (!confirmLeaving()) return;
+  if (!confirmLeavingEditor() || !confirmLeaving()) return;
   localStorage.removeItem(KEY_STORAGE_NAME);
   forgetKey();
   getElement("app").hidden = true;
@@ -254,8 +260,9 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     if (type !== "drop" || !conversation) return;
     const uploadZone = document.querySelector("main:not([hidden]) .upload-zone:not([inert])");
     if (uploadZone) return void uploadZone.uploadDroppedFiles(event.dataTransfer);
-    if (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility()) showNewConversation();
-    for (const file of event.dataTransfer.files) conversation.attachments.attachFile(file);
+    const editor = findOpenEditor();
+    if (!editor && (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility())) showNewConversation();
+    for (const file of event.dataTransfer.files) (editor ?? conversation).attachments.attachFile(file);
     conversation.input.focus();
   });
 }

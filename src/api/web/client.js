@@ -7,6 +7,7 @@ const RETRY_DELAY_MS = 250; // Follows each failure but the first since the last
 const DELAY_JITTER_SHARE = 0.2;
 const DRAIN_COMMENT = ": draining";
 const RETRY_TIMEOUT_MS = 15000;
+const STABLE_RUN_MS = 5000; // A review's stream that stays open this long counts as progress.
 const CHANGE_TIMEOUT_MS = 60000;
 const PROGRESS_COMMENT = /^: progress (\S+) (\d+)/;
 const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
@@ -193,10 +194,17 @@ export class ClusterClient {
 
   /** Runs a review until it is complete. After a failover, `onResult` receives each result again. */
   streamReview({ path, matterId, signal, onResult }) {
+    const resultIds = new Set();
     const run = async (attempt) => {
+      const startTime = performance.now();
       const response = await attempt.send("POST", path, { stream: true }, buildMatterHeaders(matterId));
-      for await (const event of attempt.readEvents(response)) {
+      // One cell can take longer than the interval between two restarts.
+      const checkDuration = () => (attempt.hasProgressed ||= performance.now() - startTime > STABLE_RUN_MS);
+      for await (const event of attempt.readEvents(response, checkDuration)) {
         if (event.review) return event.review;
+        attempt.hasProgressed ||= !resultIds.has(event.result.id);
+        resultIds.add(event.result.id);
+        checkDuration();
         onResult(event.result);
       }
     };

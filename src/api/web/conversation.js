@@ -386,9 +386,16 @@ export class Conversation {
     try {
       await run(controller.signal);
     } catch (error) {
-      if (!controller.signal.aborted) this.showError(error);
+      const isStored = error.code === "not_found" && (await this.#isLastRecordStored());
+      if (!controller.signal.aborted) this.showError(error, isStored);
     }
     this.#setActive(null);
+  }
+
+  // A request also gets "not_found" for one of its files. False only if the record is known to be gone.
+  async #isLastRecordStored() {
+    if (!this.lastRecordId) return false;
+    return this.#readJson(`/v1/responses/${this.lastRecordId}`).then(Boolean, ({ code }) => code !== "not_found");
   }
 
   #setActive(active) {
@@ -397,11 +404,11 @@ export class Conversation {
     if (!this.#closeController.signal.aborted) this.input.focus();
   }
 
-  showError(error) {
+  showError(error, isStored = false) {
     if (error.code === "origin_rejected") return this.showNotices(createOriginNotice(error));
     const isFull = LENGTH_ERROR_CODES.includes(error.code);
     let cause = isFull ? "The documents and messages are too long for this request. " : "";
-    if (error.code === "not_found" && !this.#matter) cause = "This conversation was deleted, or has expired. ";
+    if (error.code === "not_found" && !this.#matter && !isStored) cause = "This conversation was deleted, or has expired. ";
     this.showNotices(createNotice("error", cause, error.message));
   }
 

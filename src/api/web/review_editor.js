@@ -15,7 +15,12 @@ function setInputText(input, text) {
 
 const getInputText = (input) => (input.value === input.defaultValue ? input.dataset.originalText : input.value.trim().toWellFormed());
 
+/** Returns the ReviewEditor that the page shows, if any. */
+export const findOpenEditor = () => document.querySelector("main:not([hidden]) .review-editor")?.editor;
+
 export class ReviewEditor {
+  url = location.href;
+  #initialInput; // From #serializeInput. Undefined once the form is stored or cancelled.
   #checklists = [];
   #documentChoices = []; // Each is {checkbox, document}, with an item of the request's `documents`.
 
@@ -25,20 +30,14 @@ export class ReviewEditor {
     this.form = cloneTemplate("review-editor-template");
     this.find = (selector) => this.form.querySelector(selector);
     this.attachments = new Attachments(this.form, client, () => {});
-    this.form.ondrop = (event) => {
-      if (event.dataTransfer.files.length === 0) return;
-      event.preventDefault();
-      event.stopPropagation();
-      document.body.classList.remove("dragging");
-      for (const file of event.dataTransfer.files) this.attachments.attachFile(file);
-    };
+    this.form.editor = this;
     this.form.onsubmit = async (event) => {
       event.preventDefault();
       this.find(".start-review").disabled = true;
       await runAction(() => this.#storeTable());
       this.find(".start-review").disabled = false;
     };
-    this.find(".cancel-review").onclick = () => runAction(() => onClose());
+    this.find(".cancel-review").onclick = () => runAction(() => this.#close());
     this.find(".add-column").onclick = () => this.#addColumn({}).querySelector("input").focus();
     this.find(".review-matter").onchange = ({ target }) => {
       this.matterId = target.value;
@@ -60,7 +59,24 @@ export class ReviewEditor {
       if (role === "edit") this.find(".checklist-matter").append(new Option(`Shared with ${name}`, id));
     }
     Object.assign(this.find(".review-matter"), { value: this.matterId ?? "", disabled: Boolean(this.review) });
+    this.#initialInput = this.#serializeInput();
     content.replaceChildren(this.form);
+  }
+
+  /** Returns whether leaving the form would discard a name, a question or a file. */
+  hasUnstoredInput() {
+    if (this.#initialInput === undefined) return false;
+    return this.#serializeInput() !== this.#initialInput || this.attachments.hasUnstoredFiles();
+  }
+
+  #serializeInput() {
+    const choices = this.review ? this.#documentChoices.map(({ checkbox }) => checkbox.checked) : [];
+    return JSON.stringify([this.find(".review-name").value, this.#listColumns(), choices]);
+  }
+
+  #close(hash) {
+    this.#initialInput = undefined;
+    return this.onClose(hash);
   }
 
   async #readList(path) {
@@ -179,6 +195,6 @@ export class ReviewEditor {
       if (error.code !== "conflict") throw error;
       throw new Error("Somebody has changed this table since you clicked Edit, so nothing was saved. Cancel, and edit it again.");
     });
-    await this.onClose(hash);
+    await this.#close(hash);
   }
 }

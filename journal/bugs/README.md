@@ -488,3 +488,15 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The rename of a file of two directories replaced its text by a wrong conversion](rename-changed-a-shared-files-encoding.md)
 - [A restarted node gave an `Idempotency-Key` two responses during an upgrade](restarted-node-forgot-a-release.md)
 - [`sync` deleted files for a clone without a serial number, or another FUSE mount](sync-of-a-clone-or-fuse-mount.md)
+- [`ask` by sections had no failover and no deadline](ask-by-sections-had-no-failover-or-deadline.md)
+- [Bullets hid a selected option](bullets-hid-a-selection.md)
+- [`check` missed ordinary references and terms](check-missed-references-and-terms.md)
+- [A comparison listed a page's layout, and a wrong page](comparison-listed-page-layout.md)
+- [A date after a number had no page](date-after-a-number-had-no-page.md)
+- [A cell stayed unread after its file was back](missing-file-failed-a-cell-for-good.md)
+- [A quotation matched the opposite sign or option](quotation-matched-the-opposite-value.md)
+- [A second restart stopped an open table](restart-stopped-an-open-table.md)
+- [A statute's reference was still called renumbered](statute-reference-was-renumbered-again.md)
+- [The page called a stored conversation deleted](stored-conversation-was-called-deleted.md)
+- [The table editor discarded its input](table-editor-discarded-its-input.md)
+- [`compare` missed a value that tabs moved](tabs-moved-a-value-unlisted.md)

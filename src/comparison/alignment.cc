@@ -119,6 +119,8 @@ class WordAligner {
     }
     old_cursor_.SkipWords(1);
     new_cursor_.SkipWords(1);
+    if (MovesToAnotherTabColumn(old_words_[old_index], new_words_[new_index]))
+      return {SegmentType::kEdited, {old_index, old_index + 1, new_index, new_index + 1}};
     const bool is_equal = old_words_[old_index].key == new_words_[new_index].key;
     return {is_equal ? SegmentType::kUnchanged : SegmentType::kRenumbered,
             {old_index, old_index + 1, new_index, new_index + 1}};

@@ -23,18 +23,33 @@ std::string_view GetTextBefore(std::string_view text, std::string_view part) {
           part.begin()};
 }
 
-// True for "Section 5(a) or 6 of the Lease", "Civil Code Section 12" and "Section 409A".
+// Returns the "-1" of "Exhibit C-1", which `number` precedes in `text`, or an empty view.
+std::string_view GetAttachmentSuffix(std::string_view text, std::string_view number) {
+  static const TextPattern kSuffix(R"(^-\d{1,2}\b)");
+  return kSuffix.FindFirstMatch(GetTextAfter(text, number)).value_or(TextPattern::Match())[0];
+}
+
+// True for "Section 5(a) or 6 of the Lease", "Civil Code Section 12" and "Section 409A". False for
+// "notice under Section 5 of any defect".
 bool IsExternalReference(std::string_view text, const SectionReference& reference) {
-  static const TextPattern kSourceAfter(
-      R"(^(?:[-.]?[A-Za-z]|[-.]\d|(?:[\s,.\d&-]|\xC2\xA0|\([^()]{1,60}\)|)"
-      R"(\b(?:(?:and|or)(?!\s+(?:of|under)\b)|to|through|et|seq|Sections?|[IVX]+)\b)*+)"
-      R"((?:there(?:of|in|to)\b|(?i:of|under|to(?= the))\s+(?!(?i:this|these|(?:the\s+)?(?:Agreement|Contract))\b))"
-      R"((?:(?i:the|that|such|any|said)\b|[A-Z]))))");
+  static const std::string kDocumentNoun =
+      "(?i:act|agreement|code|contract|lease|law|order|plan|policy|regulation|schedule|statute|"
+      "statement)s?\\b";
+  static const TextPattern kSourceAfter(fmt::format(
+      R"re(^(?:[-.]?[A-Za-z]|[-.]\d|, Township\b|(?:[\s,.\d&"-]|\xC2\xA0|“|”|\([^()]{{1,60}}\)|)re"
+      R"(\b(?:(?i:and/or|and|or)(?!\s+(?:of|under)\b)|to(?!\s++the\b)|through|et|seq|(?i:sections?))"
+      R"(|[IVX]+|(?<=and |or |, )[A-Z])\b)*+)"
+      R"((?:there(?:of|in|to)\b|to\s++the\s++(?!Agreement\b)(?:[A-Z]\w*+\s++){{0,4}}?(?=[A-Z]){0})"
+      R"(|(?i:of|under|elsewhere in)\s+(?!(?i:this|these|(?:the\s+)?(?:Agreement|Contract))\b))"
+      R"((?:(?i:the|that|such|said)\b|(?:any\s++)?[A-Z]|any\s++(?:[\w-]++\s++){{0,3}}?{0}))))",
+      kDocumentNoun));
   static const TextPattern kSourceBefore(
       R"((?:\b(?:Code|Act|Law|Regulations?|Rules?|Statutes?|GDPR|ERISA|U\.?S\.?C|C\.?F\.?R)\.?,?\s*$))");
   static const TextPattern kStatuteNumber(R"(\d{3}|^[A-Z]$)");
+  const size_t suffix_size =
+      IsAttachmentLabel(reference.label) ? GetAttachmentSuffix(text, reference.text).size() : 0;
   return kStatuteNumber.OccursIn(reference.label) ||
-         kSourceAfter.OccursIn(GetTextAfter(text, reference.text)) ||
+         kSourceAfter.OccursIn(GetTextAfter(text, reference.text).substr(suffix_size)) ||
          kSourceBefore.OccursIn(GetTextBefore(text, reference.text));
 }
 
@@ -59,19 +74,58 @@ std::map<std::string, std::set<std::string>> IndexSections(const CheckedDocument
   return markers_by_label;
 }
 
-// A text that lost its layout has headings inside lines, as in "… 8/14/2015 Exhibit A Prices".
-std::set<std::string> ListPossibleHeadings(std::string_view text,
+// Returns the ranges of lists of attachments: two or more lines with a label and a title, below a
+// line such as "List of exhibits" or a table of contents.
+std::vector<std::string_view> FindAttachmentLists(std::string_view text) {
+  static const TextPattern kIntroduction(
+      R"((?im)^[^\n]{0,60}?\b(?:exhibits|schedules|annexes|appendices|attachments)(?::|[ \t]*+)\r?$)");
+  static const TextPattern kEntry(
+      R"(^[ \t\r\n|]*+((?i:exhibit|schedule|annex|appendix|attachment) [\w.-]*\w)\b[^\n\f]*[A-Za-z]{2}[^\n\f]*+\n)");
+  std::vector<std::string_view> lists;
+  for (const TextPattern::Match& introduction : kIntroduction.FindAllMatches(text)) {
+    const char* end = introduction[0].end();
+    if (!lists.empty() && end <= lists.back().end()) continue;
+    std::set<std::string> labels;  // The first that is repeated is the attachment's own heading.
+    while (const auto entry = kEntry.FindFirstMatch({end, text.end()})) {
+      if (!labels.insert(boost::algorithm::to_lower_copy(std::string((*entry)[1]))).second) break;
+      end = (*entry)[0].end();
+    }
+    if (labels.size() > 1) lists.emplace_back(introduction[0].end(), end);
+  }
+  return lists;
+}
+
+// Returns the labels of the attachments' headings, with and without a suffix. A text that lost its
+// layout has headings inside lines, as in "… 8/14/2015 Exhibit A Prices", so those count too.
+std::set<std::string> ListPossibleHeadings(const CheckedDocument& document,
                                            std::span<const SectionReference> references) {
-  static const TextPattern kDetachedNumber(R"((?<=[\d.]\s|\n\n)(\d++(?:\.\d++)++)\.(?=\s))");
-  static const TextPattern kProseBefore(R"((?:[a-z,(]|\b(?:IN|ON|AS|TO|OF|AND)) ?\n?$)");
-  static const TextPattern kProseAfter(R"(^(?:[.,;)]|\s+(?!to [A-Z])[a-z]))");
+  static const TextPattern kDetachedNumber(
+      R"((?|(?<=[\d.\s]\s)(\d++(?:\.\d++)++)(?:\.(?=\s)|(?=\s++\(?[a-z]\))))"
+      R"(|(?<=[a-z] )(?<!ection |rticle |lause |ragraph |and |or )(\d{1,2})\. [A-Z]{4,}+(?:\r?\n| [A-Z]{2})))");
+  static const TextPattern kProseBefore(
+      R"re((?:[a-z,(]|\b(?:IN|ON|AS|TO|OF|AND)) ?\n?\f?(?:"|“)?$)re");
+  static const TextPattern kProseAfter(
+      R"re(^(?:-\d++)?+(?:"|”)?+(?:[.,;)]|(?: \([A-Z][^()\n]*+\))?\s+(?!to [A-Z])[a-z]))re");
+  const std::string_view text = document.text;
+  const std::vector<std::string_view> lists = FindAttachmentLists(text);
   std::set<std::string> labels;
+  const auto add_attachment = [&](const std::string& label, std::string_view number) {
+    const auto list = std::ranges::upper_bound(lists, number.begin(), {}, std::ranges::end);
+    if (list != lists.end() && list->begin() <= number.begin()) return;
+    labels.insert({label, label + std::string(GetAttachmentSuffix(text, number))});
+  };
+  for (const SectionStart& section : document.outline.GetSections()) {
+    if (IsAttachmentLabel(section.label)) add_attachment(section.label, section.number);
+  }
   for (const TextPattern::Match& match : kDetachedNumber.FindAllMatches(text))
     labels.emplace(match[1]);
+  // The parts of an attachment can have headings such as "H-2 Shared assets".
+  static const TextPattern kPart(R"((?m)^[ \t\f|]*+([A-Z]-\d{1,2})[ \t.:|-]++[A-Z][A-Za-z])");
+  for (const TextPattern::Match& match : kPart.FindAllMatches(text)) labels.emplace(match[1]);
   for (const auto& [label, source] : references) {
     if (IsAttachmentLabel(label) && !kProseBefore.OccursIn(GetTextBefore(text, source)) &&
         !kProseAfter.OccursIn(GetTextAfter(text, source)))
-      labels.insert(label);
+      add_attachment(label, source);
   }
   return labels;
 }
@@ -83,16 +137,23 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
   const auto markers_by_label = IndexSections(document);
   if (markers_by_label.empty()) return {};  // A letter refers to the sections of another document.
   const std::vector<SectionReference> references = ListSectionReferences(document.text);
-  const std::set<std::string> possible_headings = ListPossibleHeadings(document.text, references);
+  const std::set<std::string> possible_headings = ListPossibleHeadings(document, references);
   std::set<std::string> reported_attachments;
   std::vector<UnlocatedFinding> findings;
   for (const SectionReference& reference : references) {
     if (IsExternalReference(document.text, reference)) continue;
     std::string label = reference.label;
-    if (const auto section = markers_by_label.find(label); section != markers_by_label.end()) {
-      const auto item = kListItem.FindFirstMatch(GetTextAfter(document.text, reference.text));
-      if (!item || IsAttachmentLabel(label) || section->second.contains(std::string((*item)[1])))
+    if (IsAttachmentLabel(label)) {
+      label += GetAttachmentSuffix(document.text, reference.text);
+      const std::string part = label.substr(label.find(' ') + 1);
+      if (possible_headings.contains(label) ||
+          (part.contains('-') && possible_headings.contains(part) &&
+           possible_headings.contains(reference.label)))
         continue;
+    } else if (const auto section = markers_by_label.find(label);
+               section != markers_by_label.end()) {
+      const auto item = kListItem.FindFirstMatch(GetTextAfter(document.text, reference.text));
+      if (!item || section->second.contains(std::string((*item)[1]))) continue;
       label += (*item)[0];
     } else if (possible_headings.contains(label)) {
       continue;

@@ -138,6 +138,13 @@ Result<ComparisonReport> Comparison::BuildReport() const {
     DocumentChange change{ClassifySegment(segment), JoinWords(removed), JoinWords(added),
                           LocateRange(old_document_, range.old_begin, range.old_end),
                           LocateRange(new_document_, range.new_begin, range.new_end)};
+    // Only its column distinguishes such a word, so each tab before it is shown as a cell's border.
+    const bool changes_column =
+        removed.size() == 1 && added.size() == 1 && MovesToAnotherTabColumn(removed[0], added[0]);
+    for (int index = 0; changes_column && index < removed[0].tab_count; ++index)
+      change.old_text.insert(0, "| ");
+    for (int index = 0; changes_column && index < added[0].tab_count; ++index)
+      change.new_text.insert(0, "| ");
     if (change.type == ChangeType::kRenumbered) {
       if (!renumbering.IsRenumberedLabel(range.old_begin)) {
         change.type = ChangeType::kReplaced;
@@ -151,7 +158,7 @@ Result<ComparisonReport> Comparison::BuildReport() const {
              renumbering.IsRenumberedReference(&old_word - old_words.data(),
                                                &new_word - new_words.data());
     };
-    if (change.type == ChangeType::kReplaced &&
+    if (change.type == ChangeType::kReplaced && !changes_column &&
         std::ranges::equal(removed, added, follows_renumbering))
       change.type = ChangeType::kReferenceRenumbered;
     SetContext(old_words, new_words, range, change);
@@ -179,8 +186,8 @@ nlohmann::json FormatComparisonJson(const ComparisonReport& report) {
                        {"new_text", change.new_text},
                        {"old_section", change.old_location.section},
                        {"new_section", change.new_location.section},
-                       {"old_page", change.old_location.page},
-                       {"new_page", change.new_location.page},
+                       {"old_page", FormatPageJson(change.old_location)},
+                       {"new_page", FormatPageJson(change.new_location)},
                        {"text_before", change.text_before},
                        {"text_after", change.text_after}});
   }

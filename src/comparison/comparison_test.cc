@@ -19,6 +19,12 @@ TEST(ComparisonTest, IgnoresLayoutAndTypography) {
                  {"a non-exclusive termination", "a non-\nexclusive termi-\nnation"},
                  {"the termination date", "the termi\u00AD\nnation date"},
                  {"the \"Buyer's\" office, 1-5", "the “Buyer’s”\u00A0o\uFB03ce, 1–5"},
+                 {"Die \"Ware\" und der \"Preis\".", "Die „Ware“ und der « Preis »."},
+                 {"Name:\tAl\nTitle:\tCEO", "Name:\t\tAl\nTitle:\t\tCEO"},
+                 {"Item\tBuyer\tSeller\nTax\t\t$5", "Item Buyer Seller\nTax $5"},
+                 {"| Item | Fee |\n| A | $1 |\n| B | $2 |",
+                  "| Item | Fee |\n| A | $1 |\n\f| Item | Fee |\n| B | $2 |"},
+                 {"• Rent\n◦ Tax\n▪ Fee", "• Rent\n• Tax\n• Fee"},
                  {"Zürich", "Zu\u0308\u200Brich"},
                  {"买方应当付款", "买方应\n当付款"},
                  {"Fees\nRent $5\nTax $1\nEnd", "Fees\n| Rent | $5 |\n| Tax | $1 |\nEnd"},
@@ -45,6 +51,9 @@ TEST(ComparisonTest, ReportsSmallChangesOfMeaning) {
                                                {"10-\n20 days", "1020 days"},
                                                {"x < 5", "x ≤ 5"},
                                                {"☐ Yes", "☒ Yes"},
+                                               {"Renew: ● Yes ◦ No", "Renew: ◦ Yes ● No"},
+                                               {"● Yes\n◦ No", "◦ Yes\n● No"},
+                                               {"| Parking | • |", "| Parking | ◦ |"},
                                                {"| 5 | |", "| | 5 |"},
                                                {"a fee of .5%", "a fee of. 5%"},
                                                {"", "word"}}) {
@@ -85,6 +94,37 @@ TEST(ComparisonTest, ReportsAValueInAnotherColumnOfARowWithAPageBreak) {
               ElementsAre("replaced: $5,000 a year | -> | $5,000 a year"));
 }
 
+TEST(ComparisonTest, ReportsAValueThatTabsMoveToAnotherColumn) {
+  const auto compare_rows = [](const std::string& old_row, const std::string& new_row) {
+    return DescribeChanges("Item\tBuyer\tSeller\n" + old_row, "Item\tBuyer\tSeller\n" + new_row);
+  };
+  EXPECT_THAT(compare_rows("Freight\t$500\t", "Freight\t\t$500"),
+              ElementsAre("replaced: | $500 -> | | $500"));
+  EXPECT_THAT(compare_rows("Freight\t\t$500", "Freight\t$100\t$500"),
+              ElementsAre("inserted:  -> $100"));
+  EXPECT_THAT(compare_rows("Freight\t$500\t$100", "Freight\t\t$500"),
+              testing::Contains("replaced: | $500 -> | | $500"));
+}
+
+TEST(ComparisonTest, ReportsACopiedRowThatIsNoRepeatedHeading) {
+  const std::string table = "| Item | Fee |\n| A | $1 |\n| B | $2 |\n";
+  for (const char* row : {"| Item | Fee |", "\f| B | $2 |", "Tax\n\f| Item | Fee |"})
+    EXPECT_THAT(DescribeChanges(table, table + row), ElementsAre(HasSubstr("|"))) << row;
+}
+
+TEST(ComparisonTest, GivesNoPageInALongTextWithoutPageBreaks) {
+  const auto locate_change = [](const std::string& prefix) {
+    const Comparison comparison(prefix + "1. Fee. It is $5.\n2. Law.",
+                                prefix + "1. Fee. It is $9.\n2. Law.");
+    return FormatLocation(comparison.BuildReport()->changes.at(0).new_location);
+  };
+  std::string filler;
+  while (filler.size() < 5000) filler += "Each party bears its costs.\n";
+  EXPECT_EQ(locate_change(""), "section 1, page 1");
+  EXPECT_EQ(locate_change(filler), "section 1");
+  EXPECT_EQ(locate_change(filler + '\f'), "section 1, page 2");
+}
+
 // Returns numbered sections, of which the third has `text`.
 std::string BuildContract(std::string_view text, bool has_new_section) {
   std::vector<std::string> sections = {"Parties. Acme and Beta agree.", "Term. It is one year.",
@@ -98,20 +138,36 @@ std::string BuildContract(std::string_view text, bool has_new_section) {
 }
 
 TEST(ComparisonTest, ChangedValueIsNeverRenumbered) {
-  for (const char* format :
-       {"Hourly rate: {} USD.", "Unit price\t{} EUR", "Users: {}. Others cost extra.",
-        "Delivery: {} MAY 2027.", "{}.5 Percent is due.\n4.4 Times.", "Pay as in Schedule {}.",
-        "Pay under Section {} of the Loan Agreement.",
-        "Pay under Sections {} and 9 (Tax) of the Lease.", "Pay under Code Section {}.",
-        "See Article {} GDPR.", "GDPR Article {} applies.", "See § {} BGB.",
-        "See § {} Abs. 1 StGB.", "See Article {} UK GDPR.", "UK GDPR Article {} applies.",
-        "See §\u00A0{}\u00A0BGB.", "See Article {}\nGDPR.", "See Article {} (GDPR).",
-        "See Fla. Stat. § {}.", "See 42 U.S.C. § {}.", "See § {} des Gesetzes.",
-        "The Loan Agreement (Section {}) applies.", "Regulation 2016/679 Article {} applies.",
-        "The Housing Act applies, except for section {}.", "See Article {}, Code civil.",
-        "See Section {} or Section 9 of the Lease.", "See Section {} et seq. of the Lease.",
-        "See Article {} (Data Protection Act) and Article 9.", "See Section {}, Housing Act 1988.",
-        "See Section {} of the Agreement dated 1 May 2020."}) {
+  for (const char* format : {"Hourly rate: {} USD.",
+                             "Unit price\t{} EUR",
+                             "Users: {}. Others cost extra.",
+                             "Delivery: {} MAY 2027.",
+                             "{}.5 Percent is due.\n4.4 Times.",
+                             "Pay as in Schedule {}.",
+                             "Pay under Section {} of the Loan Agreement.",
+                             "Pay under Sections {} and 9 (Tax) of the Lease.",
+                             "Pay under Code Section {}.",
+                             "See Article {} GDPR.",
+                             "GDPR Article {} applies.",
+                             "See § {} BGB.",
+                             "See § {} Abs. 1 StGB.",
+                             "See Article {} UK GDPR.",
+                             "UK GDPR Article {} applies.",
+                             "See §\u00A0{}\u00A0BGB.",
+                             "See Article {}\nGDPR.",
+                             "See Article {} (GDPR).",
+                             "See Fla. Stat. § {}.",
+                             "See 42 U.S.C. § {}.",
+                             "See § {} des Gesetzes.",
+                             "The Loan Agreement (Section {}) applies.",
+                             "Regulation 2016/679 Article {} applies.",
+                             "The Housing Act applies, except for section {}.",
+                             "See Article {}, Code civil.",
+                             "See Section {} or Section 9 of the Lease.",
+                             "See Section {} et seq. of the Lease.",
+                             "See Article {} (Data Protection Act) and Article 9.",
+                             "See Section {}, Housing Act 1988.",
+                             "See Section {} of the Agreement dated 1 May 2020."}) {
     for (const bool has_new_section : {false, true}) {
       for (int value = 2; value < 6; ++value) {
         const std::string old_text = fmt::format(fmt::runtime(format), value);

@@ -39,7 +39,7 @@ nlohmann::json FormatFindingsJson(std::span<const DocumentFinding> findings,
                        {"subject", finding.subject},
                        {"message", finding.message},
                        {"section", finding.location.section},
-                       {"page", finding.location.page},
+                       {"page", FormatPageJson(finding.location)},
                        {"quote", finding.quote}});
   }
   return {{"findings", std::move(entries)}, {"warnings", conversion_warnings}};

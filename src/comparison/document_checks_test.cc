@@ -47,6 +47,75 @@ TEST(DocumentChecksTest, ReadsAReferenceThatWrapsBeforeItsNumber) {
                   "section 1.1, page 1: The document has no section 7."));
 }
 
+// Returns the subjects of the findings of a contract whose second section has `text`.
+std::vector<std::string> ListSubjects(std::string_view text, std::string_view attachments = "") {
+  std::vector<std::string> subjects;
+  const auto findings = CheckDocument(fmt::format(
+      "1. Supply. Seller ships.\n2. Price. It is fixed.\n{}\n3. Law. It applies: (a) now.\n{}",
+      text, attachments));
+  for (const DocumentFinding& finding : findings.value()) subjects.push_back(finding.subject);
+  return subjects;
+}
+
+TEST(DocumentChecksTest, FindsEachNumberOfAListOfReferences) {
+  for (const char* text :
+       {"It ends under Sections 3(a) and 19.", "Sections 3 (Law) and 19 (Audit) survive.",
+        "It ends under Section 3 or 19.", "It ends under Sections 1,\n3 and/or\n19.",
+        "SECTIONS 3 AND 19 SURVIVE.", "It gives notice under Section 19 of any defect.",
+        "It ends under Section\n\f19 without notice.",
+        "It ends under Section\n\n\f19. That is all.",
+        "It ends under Section \f19 without notice."})
+    EXPECT_THAT(ListSubjects(text), ElementsAre("19")) << text;
+  for (const char* text :
+       {"It ends under Section 3 or 19 days later.", "It is under Section 3, 30 days after.",
+        "See Section 3 and 19% of it.", "See Section 3 or 19 of the Lease.",
+        "See Section 19 of any other agreement.", "See Section 19 of any Order Form.",
+        "It is in Section 47, Township 4.", "Pay each month 5. MARKS\nSee this Section 5.",
+        "See Exhibits C and D to the Lease."})
+    EXPECT_THAT(ListSubjects(text), IsEmpty()) << text;
+}
+
+TEST(DocumentChecksTest, FindsAnAttachmentThatIsOnlyNamed) {
+  for (const char* text :
+       {"See Exhibit “C”.", "See Exhibit \"C\" for prices.", "Exhibit C (Prices) is attached.",
+        "Exhibit “C” (Prices) is attached."}) {
+    EXPECT_THAT(ListSubjects(text), ElementsAre("exhibit C")) << text;
+    EXPECT_THAT(ListSubjects(text, "EXHIBIT “C”\nPrices"), IsEmpty()) << text;
+  }
+  EXPECT_THAT(ListSubjects("See Exhibit C-1 and Exhibit C.", "EXHIBIT C-1\nPrices"), IsEmpty());
+  EXPECT_THAT(ListSubjects("See Exhibit C-1.", "EXHIBIT C-2\nPrices"), ElementsAre("exhibit C-1"));
+  EXPECT_THAT(ListSubjects("See Exhibit C-1.", "EXHIBIT C\nC-1 Prices"), IsEmpty());
+  const std::string list = "List of exhibits\nExhibit A - Goods\nExhibit C - Prices\n";
+  EXPECT_THAT(ListSubjects("See Exhibit C.", list + "EXHIBIT A - Goods\nBolts."),
+              ElementsAre("exhibit C"));
+  EXPECT_THAT(ListSubjects("See Exhibit C.", list + "EXHIBIT A\n\fEXHIBIT C\n"), IsEmpty());
+}
+
+TEST(DocumentChecksTest, ReadsEachStyleOfDefinition) {
+  for (const std::string text :
+       {"‘Affiliate’ means a company.", "'Affiliate' means a party's company.",
+        "It owns one (the ‘Affiliate’).", "It owns one (hereinafter called “Affiliate”).",
+        "It owns one, hereinafter called the “Affiliate”.",
+        "“Affiliate” of a party means its firm.", "| “Affiliate” | means a company. |",
+        "| Term | Meaning |\n| Affiliate | means a firm |",
+        "| ‘Affiliate’ | a company under common control |"}) {
+    EXPECT_THAT(ListSubjects(text), ElementsAre("Affiliate")) << text;
+    EXPECT_THAT(ListSubjects(text + "\nAll Affiliates pay."), IsEmpty()) << text;
+  }
+  EXPECT_THAT(ListSubjects("| “Gold” | $500 |\nThe 'Road Atlas' has the Buyers' maps."), IsEmpty());
+  for (const auto& [term, plural] : {std::pair("Bonus", "Bonuses"),
+                                     {"Gas", "Gases"},
+                                     {"Loss", "Losses"},
+                                     {"Analysis", "Analyses"},
+                                     {"Index", "Indices"},
+                                     {"Tax", "Taxes"}}) {
+    EXPECT_THAT(ListSubjects(fmt::format("“{}” means one. All {} count.", term, plural)),
+                IsEmpty());
+    EXPECT_THAT(ListSubjects(fmt::format("“{1}” means all. One {0} counts.", term, plural)),
+                IsEmpty());
+  }
+}
+
 TEST(DocumentChecksTest, IgnoresReferencesToOtherDocuments) {
   EXPECT_THAT(
       DescribeFindings(

@@ -1,6 +1,8 @@
 #include "comparison/document_outline.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
+#include <span>
 #include <utility>
 
 #include "documents/document.h"
@@ -14,6 +16,15 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kEscapedBracketByteCount = std::string_view("［").size();
+
+// A text without page breaks is one page only if it fits on one. A Word file from LibreOffice, a
+// mail and a text file record none.
+bool HasKnownPages(std::string_view text) {
+  constexpr size_t kMaxPageByteCount = 4000;
+  constexpr int kMaxPageLineCount = 60;
+  return text.contains(kPageBreak) ||
+         (text.size() <= kMaxPageByteCount && std::ranges::count(text, '\n') <= kMaxPageLineCount);
+}
 
 // `heading.text` is a sentence or a line, which can hold several headings.
 SectionStart LocateHeading(std::string_view text, const SectionReference& heading) {
@@ -44,14 +55,18 @@ void RemoveNotationSpaces(std::string& prefix, std::string_view suffix) {
     prefix.resize(trimmed.size());
 }
 
-// Replaces the line break of "in Section\n4.2" with a space, so that the number is no heading.
+// Replaces the line end of "in Section\n4.2" with a space, so that the number is no heading.
 std::string JoinWrappedReferences(std::string text) {
   static const TextPattern kWrappedReference(
       R"((?:(?:\b(?i:in|under|to|of|with|by|on|from|and|or|see|per|notwithstanding)|,) |\())"
       R"((?i:(?:sub-?)?(?:section|clause|paragraph)|article|exhibit|schedule|annex|appendix)"
-      R"(|attachment|(?:§)++)s? ?(\n)(?=\d|(?:[IVX]++|[A-Z])\b))");
-  for (const TextPattern::Match& match : kWrappedReference.FindAllMatches(text))
-    text[match[1].data() - text.data()] = ' ';
+      R"(|attachment|(?:§)++)s? ?(\s*\n\s*+)(?=\d|(?:[IVX]++|[A-Z])\b))");
+  for (const TextPattern::Match& match : kWrappedReference.FindAllMatches(text)) {
+    const std::span gap(&text[match[1].data() - text.data()], match[1].size());
+    // A blank line ends a paragraph, unless a page ends there.
+    if (match[1].contains(kPageBreak) || std::ranges::count(gap, '\n') == 1)
+      std::ranges::replace_if(gap, [](char byte) { return byte != kPageBreak; }, ' ');
+  }
   return text;
 }
 
@@ -90,12 +105,17 @@ std::string ExtractCurrentText(std::string_view text) {
 }
 
 std::string FormatLocation(const TextLocation& location) {
-  if (location.section.empty()) return fmt::format("page {}", location.page);
-  return fmt::format("{}{}, page {}", location.section[0] <= '9' ? "section " : "",
-                     location.section, location.page);
+  const std::string page = location.page > 0 ? fmt::format("page {}", location.page) : "";
+  if (location.section.empty()) return page.empty() ? "page unknown" : page;
+  return fmt::format("{}{}{}{}", location.section[0] <= '9' ? "section " : "", location.section,
+                     page.empty() ? "" : ", ", page);
 }
 
-DocumentOutline::DocumentOutline(std::string_view text) {
+nlohmann::json FormatPageJson(const TextLocation& location) {
+  return location.page > 0 ? nlohmann::json(location.page) : nlohmann::json();
+}
+
+DocumentOutline::DocumentOutline(std::string_view text) : has_pages_(HasKnownPages(text)) {
   for (const SectionReference& heading : ListSectionHeadings(text))
     sections_.push_back(LocateHeading(text, heading));
   std::ranges::stable_sort(sections_, {}, &SectionStart::begin);
@@ -113,10 +133,9 @@ DocumentOutline::DocumentOutline(std::string_view text) {
 
 TextLocation DocumentOutline::GetLocation(const char* position) const {
   const auto next = std::ranges::upper_bound(located_sections_, position, {}, &SectionStart::begin);
-  return {
-      next == located_sections_.begin() ? "" : std::prev(next)->label,
-      static_cast<int>(std::ranges::lower_bound(page_breaks_, position) - page_breaks_.begin()) +
-          1};
+  const auto break_count = std::ranges::lower_bound(page_breaks_, position) - page_breaks_.begin();
+  return {next == located_sections_.begin() ? "" : std::prev(next)->label,
+          has_pages_ ? static_cast<int>(break_count) + 1 : 0};
 }
 
 }  // namespace seqsplit

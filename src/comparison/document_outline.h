@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,11 +20,14 @@ struct SectionStart {
 
 struct TextLocation {
   std::string section;  // A label, or empty before the first section.
-  int page = 1;
+  int page = 1;         // 0 if it is unknown.
 };
 
-// Returns text such as "section 4.2, page 3", "exhibit A, page 9" or "page 1".
+// Returns text such as "section 4.2, page 3", "exhibit A" or "page 1".
 std::string FormatLocation(const TextLocation& location);
+
+// Returns null for an unknown page.
+nlohmann::json FormatPageJson(const TextLocation& location);
 
 // The sections and pages of a text, which must outlive this.
 class DocumentOutline {
@@ -34,6 +38,7 @@ class DocumentOutline {
   TextLocation GetLocation(const char* position) const;
 
  private:
+  bool has_pages_;
   std::vector<SectionStart> sections_;
   std::vector<SectionStart> located_sections_;  // Without the list items.
   std::vector<const char*> page_breaks_;

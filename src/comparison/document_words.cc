@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -21,8 +22,10 @@ const std::map<int32_t, std::string_view>& GetTypographicEquivalents() {
       {U'‘', "'"},  {U'’', "'"},     {U'“', "\""},    {U'”', "\""},    {U'‐', "-"},
       {U'‑', "-"},  {U'–', "-"},     {U'−', "-"},     {U'ﬀ', "ff"},    {U'ﬁ', "fi"},
       {U'ﬂ', "fl"}, {U'ﬃ', "ffi"},   {U'ﬄ', "ffl"},   {U'●', "•"},     {U'▪', "•"},
-      {U'◦', "•"},  {U'\u00AD', ""}, {U'\u200B', ""}, {U'\u2060', ""}, {U'\uFEFF', ""},
-      {U'［', "["}, {U'］', "]"}};
+      {U'◦', "○"},  {U'\u00AD', ""}, {U'\u200B', ""}, {U'\u2060', ""}, {U'\uFEFF', ""},
+      {U'［', "["}, {U'］', "]"},    {U'„', "\""},    {U'‟', "\""},    {U'«', "\""},
+      {U'»', "\""}, {U'‚', "'"},     {U'‛', "'"},     {U'‹', "'"},     {U'›', "'"},
+      {U'‣', "•"},  {U'⁃', "•"}};
   return kEquivalents;
 }
 
@@ -201,16 +204,81 @@ void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view te
                 [&](const ComparedWord& word) { return notation.contains(word.text.begin()); });
 }
 
-// A row whose cells are all empty has no meaning. Accepting a row's deletion leaves one.
-void RemoveEmptyRows(std::vector<ComparedWord>& words, std::string_view text) {
+// "◦" is the bullet of a nested list where it starts a line. Elsewhere, or in a text that has "●",
+// it can be an option that is not selected.
+void MarkHollowBullets(std::span<ComparedWord> words, std::string_view text, WordKeys& keys) {
+  if (text.contains("●") || text.contains("◉")) return;
+  for (ComparedWord& word : words) {
+    if (word.text == "◦" && word.separator >= Separator::kWrappedLine)
+      word.key = keys.try_emplace("•", keys.size()).first->second;
+  }
+}
+
+// Tabs also indent and align text, so a table needs consecutive lines with tabs, of which one has
+// two cells after its first.
+void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
+  static const TextPattern kLines(R"((?m)^(?:[^\t\n]*+\t[^\n]*+(?:\n{1,2}+|\z))++)");
+  static const TextPattern kTwoCells(R"(\t *+[^\s][^\t\n]*+\t[ \t]*+[^\s])");
+  static const TextPattern kTwoLines(R"(\n\n?[^\n])");
+  for (const TextPattern::Match& lines : kLines.FindAllMatches(text)) {
+    if (!kTwoCells.OccursIn(lines[0]) || !kTwoLines.OccursIn(lines[0])) continue;
+    const char* gap_begin = lines[0].begin();
+    std::ptrdiff_t column = 1;
+    for (ComparedWord& word : SelectWords(words, lines[0])) {
+      std::string_view gap(gap_begin, word.text.begin());
+      const bool starts_line = gap.contains('\n') || gap_begin == lines[0].begin();
+      gap_begin = word.text.end();
+      gap.remove_prefix(gap.rfind('\n') + 1);
+      const std::ptrdiff_t tab_count = std::ranges::count(gap, '\t');
+      column = (starts_line ? 1 : column) + tab_count;
+      if (!starts_line && tab_count == 0) continue;
+      word.tab_column = std::min<std::ptrdiff_t>(column, UINT8_MAX);
+      word.tab_count = std::min<std::ptrdiff_t>(tab_count, UINT8_MAX);
+    }
+  }
+}
+
+// Returns the rows that repeat their table's first rows at the top of a page.
+std::vector<std::string_view> ListRepeatedHeadingRows(std::string_view text) {
+  static const TextPattern kLine(R"((\f?)(?:(\|[^\n]*+)|(\[(?:header|footer): [^\n]*+)|[^\n]++))");
+  std::vector<std::string_view> repeated_rows;
+  std::vector<std::string_view> table_rows;
+  std::optional<size_t> heading_index;  // Of the row that the next one can repeat.
+  for (const auto& [line, page_break, row, margin_line, unused] : kLine.FindAllMatches(text)) {
+    if (!page_break.empty()) heading_index = 0;
+    if (row.empty()) {
+      if (margin_line.empty() && line != page_break) table_rows.clear();
+    } else if (heading_index && *heading_index + 1 < table_rows.size() &&
+               table_rows[*heading_index] == row) {
+      repeated_rows.push_back(row);
+      ++*heading_index;
+    } else {
+      table_rows.push_back(row);
+      heading_index.reset();
+    }
+  }
+  return repeated_rows;
+}
+
+// Neither a repeated heading nor a row whose cells are all empty has a meaning. Accepting a row's
+// deletion leaves the latter.
+void RemoveLayoutRows(std::vector<ComparedWord>& words, std::string_view text) {
   static const TextPattern kEmptyRow(R"((?<![^\n])\f*+\|(?:[ \f]++\|)++(?![^\n]))");
-  for (const TextPattern::Match& row : kEmptyRow.FindAllMatches(text)) {
-    for (ComparedWord& word : SelectWords(words, row[0])) word.text.remove_suffix(1);
+  std::vector<std::string_view> rows = ListRepeatedHeadingRows(text);
+  for (const TextPattern::Match& row : kEmptyRow.FindAllMatches(text)) rows.push_back(row[0]);
+  for (const std::string_view row : rows) {
+    for (ComparedWord& word : SelectWords(words, row)) word.text = word.text.substr(0, 0);
   }
   std::erase_if(words, [](const ComparedWord& word) { return word.text.empty(); });
 }
 
 }  // namespace
+
+bool MovesToAnotherTabColumn(const ComparedWord& old_word, const ComparedWord& new_word) {
+  return old_word.tab_column > 0 && new_word.tab_column > 0 && old_word.key == new_word.key &&
+         !old_word.is_label && old_word.tab_column != new_word.tab_column &&
+         old_word.tab_count != new_word.tab_count;
+}
 
 ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
     : text(ReplaceInvalidUtf8(ExtractCurrentText(source))),
@@ -218,6 +286,8 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
       words(SplitWords(text, keys)) {
   MarkSeparators(words);
   MarkLabels(words, outline);
+  MarkHollowBullets(words, text, keys);
+  MarkTabColumns(words, text);
   for (const SectionReference& reference : ListInternalReferences(text, outline)) {
     const WordSpan reference_words = SelectWords(words, reference.text);
     if (!reference_words.empty())
@@ -228,7 +298,7 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
   }
   MarkFootnotes(words, text);
   MarkHeadersAndFooters(words, text);
-  RemoveEmptyRows(words, text);
+  RemoveLayoutRows(words, text);
   std::ranges::stable_sort(words, {}, &ComparedWord::part);
 }
 

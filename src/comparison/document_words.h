@@ -27,7 +27,14 @@ struct ComparedWord {
   bool is_label : 1 = false;  // The number of a section, a list item or a footnote.
   bool is_in_table : 1 = false;
   bool starts_clause : 1 = false;  // Of a paragraph or a sentence, or after ";" or ":".
+  // In a table of tabs, of a cell's first word: its column from 1, and the tabs since the previous
+  // word. Otherwise 0.
+  uint8_t tab_column = 0;
+  uint8_t tab_count = 0;
 };
+
+// Returns whether two aligned words are one value that tabs alone have put in another column.
+bool MovesToAnotherTabColumn(const ComparedWord& old_word, const ComparedWord& new_word);
 
 using WordSpan = std::span<const ComparedWord>;
 using WordKeys = std::unordered_map<std::string, uint32_t>;

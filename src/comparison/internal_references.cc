@@ -47,7 +47,7 @@ class ReferenceClassifier {
     static const TextPattern kItems(
         fmt::format(R"re(^(?:-\d++)?(?:"|”)?(?:(?:,?{0}{1}{0}|,{0}|{0}|-)?{2})*+)re", kSpace,
                     kConjunction, kListItem));
-    static const TextPattern kParentheses(fmt::format(R"(^{}?\(([^()]++)\))", kSpace));
+    static const TextPattern kParentheses(fmt::format(R"(^{}?[(\[]([^()\[\]]++)[)\]])", kSpace));
     std::string_view rest = GetTextAfter(reference.end());
     rest.remove_prefix(kItems.FindFirstMatch(rest).value_or(TextPattern::Match())[0].size());
     if (const auto match = kParentheses.FindFirstMatch(rest)) {
@@ -68,7 +68,8 @@ class ReferenceClassifier {
     static const TextPattern kSelfBefore(fmt::format(R"((?i)\b(?:this|these){}++\z)", kSpace));
     // The end of a clause, a function word, a verb, or a party's name before its verb.
     static const TextPattern kNoNameAfter(fmt::format(
-        R"(^(?:[.;:)\]]| ?\||\s*+\z| *+\r?\n\s*\n|,{0}++(?:(?i:the) )?(?:[A-Z]?[a-z]++ ){{1,2}}(?:shall|will|may|must|hereby|agrees)\b)"
+        R"(^(?:[.;:)\]]| ?\||\s*+\z| *+\r?\n\s*\n|,{0}++(?i:the|in no)\b)"
+        R"(|,{0}++(?:[A-Za-z.-]*[a-z] )(?:[a-z]++ )?(?:shall|will|may|must|has|hereby|agrees)\b)"
         R"(|,?{0}++(?:(?:{1}|[a-z]{{3,}}(?:s|ed|ly|ing))\b|(?:the|to|in|under){0}++(?!the{0}[A-Z])[a-z])))",
         kSpace, kFunctionWord));
     // The start of a paragraph, or a word that is no name and no abbreviation, as "Stat." is.
@@ -101,8 +102,9 @@ class ReferenceClassifier {
 std::vector<SectionReference> ListInternalReferences(std::string_view text,
                                                      const DocumentOutline& outline) {
   // The parentheses have a title that no heading has.
-  static const TextPattern kListSeparator(fmt::format(
-      R"re(^(?: \([^()]++\))?(?:,?{0}++{1}{0}++|,{0}++|-|–)(?:"|“)?\z)re", kSpace, kConjunction));
+  static const TextPattern kListSeparator(
+      fmt::format(R"re(^(?: [(\[][^()\[\]]++[)\]])?(?:,?{0}++{1}{0}++|,{0}++|-|–)(?:"|“)?\z)re",
+                  kSpace, kConjunction));
   const ReferenceClassifier classifier(text, outline);
   const std::vector<SectionReference> references = ListSectionReferences(text);
   std::vector<SectionReference> internal_references;
@@ -114,7 +116,7 @@ std::vector<SectionReference> ListInternalReferences(std::string_view text,
     if (next != references.end() && next->text.begin() >= after.begin() &&
         next->text.begin() <= after.end() &&
         kListSeparator.OccursIn({after.begin(), next->text.begin()})) {
-      has_unknown_title |= after.starts_with(" (");
+      has_unknown_title |= after.starts_with(" (") || after.starts_with(" [");
       continue;
     }
     if (!has_unknown_title && classifier.IsInternal({first->text.begin(), last->text.end()}, after))

@@ -44,7 +44,7 @@ std::vector<std::set<Date>> ListDates(std::vector<TextWord> words) {
     std::set<Date> readings;
     const auto add_reading = [&](size_t year, size_t month, size_t day) {
       if (is_year(year) && is_month(month) && is_day(day) &&
- HasDateSeparators(std::span(words).subspan(index).first<3>()))
+          HasDateSeparators(std::span(words).subspan(index).first<3>()))
         readings.insert({words[year].key, words[month].key, words[day].key});
     };
     add_reading(index + 2, index, index + 1);

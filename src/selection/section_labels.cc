@@ -67,7 +67,7 @@ std::optional<std::string> ParseHeading(std::string_view text) {
       kAttachmentWord + R"()\s+(?:"|“)?([A-Z]|[IVX]+|\d{1,2}(?:\.\d+)?)\b(?!(?:"|”)?,? +[a-z])))");
   // A sentence can start with a reference, as in "Article 3 shall survive".
   static const TextPattern kReference(
-      R"(^(?:Article|Section|Clause|Exhibit|Schedule|Annex|Appendix|Attachment) [\w.]++)"
+      R"re(^(?:Article|Section|Clause|Exhibit|Schedule|Annex|Appendix|Attachment) (?:"|“)?[\w.]++(?:-\d++)?(?:"|”)?)re"
       R"((?:\(\w{1,4}\))*+(?: \([A-Z][^()\n]{1,80}+\))?+,? [a-z]{2})");
   const auto match = kHeading.FindFirstMatch(text);
   if (!match || kReference.OccursIn(text)) return std::nullopt;
@@ -95,12 +95,12 @@ std::vector<SectionReference> ListSectionReferences(std::string_view text) {
   static const std::string kNumber = R"((\d+(?:\.\d+)*|(?!I [a-z])(?:[IVX]+|[A-Z])\b))";
   static const std::string kQuotedLetter = R"re((?:(?:"|“)(?=\w{1,4}(?:-\d++)?[.,]?(?:"|”)))?)re";
   static const TextPattern kFirst(std::string("(?<![A-Za-z])(?:(?:§)?(") + kSectionWord + ")|(" +
-                                  kAttachmentWord + R"()(s)?)(?:(?<=§)|\b)(?: \f?|\xC2\xA0)*)" +
+                                  kAttachmentWord + R"()(s)?)(?:(?<=§)|\b)(?:[ \f]|\xC2\xA0)*)" +
                                   kQuotedLetter + kNumber);
   // A number can have list items and a title, as in "Sections 3(a) and (b) (Fees) and 19".
   static const TextPattern kNext(
       R"re(^(?:"|”)?(?:(?:,? (?:and|or) |, | )?\(\w{1,4}\))*+(?: \([A-Z][^()]{1,80}+\))?+)re"
-      R"((?:,?\s++(and/or|and|or|to|through|&)\s++|,\s))" +
+      R"((?:,?\s++((?i:and/or|and|or|through)|to|&)\s++|,\s))" +
       kQuotedLetter + kNumber);
   static const TextPattern kReferenceEnd(
       R"(^(?:[.,;:)](?!\d)|\(\w{1,4}\)|\s*+\z|\s++(?:\([A-Z]|of this\b)"

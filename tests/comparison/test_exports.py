@@ -2,7 +2,9 @@
 
 import csv
 import io
+import itertools
 import json
+import random
 import re
 from xml.etree import ElementTree
 
@@ -132,3 +134,36 @@ def test_word_export_of_a_follow_up_has_the_files_warnings(page, staff_key, tmp_
         page.wait_for_answers(count)
     path = page.download_file(".turn:nth-child(2) .save-docx", tmp_path / "lease answer.docx")
     assert "The file is a redline" in convert(path.read_bytes())["text"]
+
+
+def test_each_export_keeps_the_words_of_random_markdown(page, staff_key, tmp_path):
+    generator = random.Random(1)
+    indices = itertools.count()
+
+    def draw_words(separators):
+        styles = ["{}", "{}", "**{}**", "*{}*", "`{}`"]
+        first, *others = (generator.choice(styles).format(f"w{next(indices)}") for _ in range(3))
+        return first + "".join(generator.choice(separators) + word for word in others)
+
+    separators = [" ", "\n", "\n\n", "<br>", "\n1. ", "\n- ", "\n   - ", "\n\n   ", "\n## "]
+    blocks, cell_words = [], []
+    for _ in range(40):
+        rows = [[draw_words([" ", "<br>", " \\| "]) for _ in range(2)] for _ in range(2)]
+        table = "\n|---|---|\n".join(f"| {' | '.join(row)} |" for row in rows)
+        cell_words += re.findall(r"w\d+", table)
+        blocks += [table, draw_words(separators), draw_words(separators)]
+    answer = "\n\n".join(blocks)
+    words = re.findall(r"w\d+", answer)
+    page.find("textarea")
+    page.browser.execute_script(REPLACE_ANSWER_SCRIPT, answer)
+    page.ask_question("List the fees.", token_count=8)
+    page.wait_for_answers(1)
+
+    def list_words(text):
+        return re.findall(r"w\d\w*", text)
+
+    for selector, name in [(".save-docx", "answer.docx"), (".export", "answers.html")]:
+        path = page.download_file(selector, tmp_path / f"Conversation {name}")
+        assert list_words(convert(path.read_bytes())["text"]) == words, name
+    rows, _ = read_sheet(page.download_file(".save-xlsx", tmp_path / "Conversation answer.xlsx"))
+    assert list_words(" ".join(cell for row in rows for cell in row)) == cell_words

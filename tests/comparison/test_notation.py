@@ -50,6 +50,42 @@ def test_redline_has_the_accepted_text_and_no_comment(tmp_path, seed):
     assert redline_text.translate(brackets) == text.translate(brackets)
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_notation_in_any_field_hides_no_edit_and_shows_no_comment(tmp_path, seed):
+    fields = ["header", "footer", "footnote", "cell", "body"]
+    generator = random.Random(seed)
+    texts = {field: [draw_text(generator, "a"), draw_text(generator, "b")] for field in fields}
+    comment = build_paragraph(build_run(draw_text(generator, "secret")))
+    comments = f'<w:comment w:id="0" w:author={quoteattr(draw_text(generator, "secret"))}>'
+
+    def build_version(prefix):
+        def build_field(field, *runs):
+            value = build_run(f" {prefix}{field} ".join(texts[field]))
+            return build_paragraph(value, '<w:r><w:commentReference w:id="0"/></w:r>', *runs)
+
+        references = "".join(
+            f'<w:{name}Reference xmlns:r="r" w:type="default" r:id="{name}"/>'
+            for name in fields[:2]
+        )
+        body = build_field("body", '<w:r><w:footnoteReference w:id="2"/></w:r>')
+        body += f"<w:tbl><w:tr><w:tc>{build_paragraph('Fee')}</w:tc>"
+        body += f"<w:tc>{build_field('cell')}</w:tc></w:tr></w:tbl>"
+        body += f"<w:sectPr>{references}</w:sectPr>"
+        return build_docx(
+            body,
+            comments=f"{comments}{comment}</w:comment>",
+            footnotes=f'<w:footnote w:id="2">{build_field("footnote")}</w:footnote>',
+            **{name: build_field(name) for name in fields[:2]},
+        )
+
+    paths = [tmp_path / name for name in ("old.docx", "new.docx", "redline.docx")]
+    for path in paths[:2]:
+        path.write_bytes(build_version(path.stem))
+    changes = summarize_changes(compare_files(*paths[:2], "--output", paths[2]))
+    assert sorted(changes) == sorted(("replaced", f"old{name}", f"new{name}") for name in fields)
+    assert "secret" not in read_revised_text(paths[2])
+
+
 def test_accepted_changes_add_no_space_row_or_footnote_number(tmp_path):
     def track(tag, text):
         return f"<w:{tag}>{build_run(text)}</w:{tag}>"

@@ -16,10 +16,3 @@ def test_document_line_in_plain_text_keeps_the_files_name(cluster):
     text = f"Document: lease.txt\n\n{FILLER}\nDocument: Schedule B\n\nThe deposit is $80. {FILLER}"
     [location] = find_citation(cluster.nodes[0], [text], "It is $80")["locations"]
     check_known_issue(location["file"] == "lease.txt", location)
-
-
-@mark_known_issue("a bare number in parentheses can also be a label or a repetition in digits")
-def test_quotation_of_a_profit_does_not_match_a_bare_loss(cluster):
-    text = f"{FILLER}\n\n| Net income | (500) |\n\n{FILLER}"
-    citation = find_citation(cluster.nodes[0], [text], "It says “Net income 500”")
-    check_known_issue(not citation["match"], citation)

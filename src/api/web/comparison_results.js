@@ -16,7 +16,7 @@ const MAX_EXPLANATION_TOKEN_COUNT = 300;
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 
 function formatLocation(section, page) {
-  return [section.replace(/^\d/, "section $&"), `page ${page}`].filter(Boolean).join(", ");
+  return [section.replace(/^\d/, "section $&"), page && `page ${page}`].filter(Boolean).join(", ") || "page unknown";
 }
 
 // The model gets one change in its sentence, and so cannot miss it or report others.

@@ -24,12 +24,27 @@ std::string_view GetNumberFormat(pugi::xml_node level) {
   return GetChildValue(fallback ? fallback : level, "numFmt").value();
 }
 
-// Boxes and check marks state a choice. Every other bullet is decoration.
-std::string FormatBullet(pugi::xml_node level) {
-  const std::string bullet =
-      MapSymbolText(level.child("rPr").child("rFonts").attribute("ascii").value(),
-                    GetChildValue(level, "lvlText").value());
-  return !bullet.empty() && std::string_view("☐☑☒□❏❑✓✔✗✘").contains(bullet) ? bullet : "•";
+std::string ReadBullet(pugi::xml_node level) {
+  return MapSymbolText(level.child("rPr").child("rFonts").attribute("ascii").value(),
+                       GetChildValue(level, "lvlText").value());
+}
+
+// Boxes, check marks, a selected radio button and a plus sign state a choice. So does a bullet
+// whose opposite is one of `level_bullets`. Every other bullet is decoration.
+std::string FormatBullet(const std::string& bullet, const std::set<std::string>& level_bullets) {
+  constexpr std::pair<std::string_view, std::string_view> kOpposites[] = {
+      {"○◯◦", "●◉◎⦿"}, {"○◯", "•"}, {"●", "○◯◦"}, {"-−–", "+"}};
+  if (bullet.empty()) return "•";
+  const auto has_opposite = [&](const auto& pair) {
+    return pair.first.contains(bullet) &&
+           std::ranges::any_of(level_bullets, [&](const auto& other) {
+             return !other.empty() && pair.second.contains(other);
+           });
+  };
+  return std::string_view("☐☑☒□❏❑✓✔✗✘◉◎⦿+").contains(bullet) ||
+                 std::ranges::any_of(kOpposites, has_opposite)
+             ? bullet
+             : "•";
 }
 
 }  // namespace
@@ -52,7 +67,15 @@ int DocxNumbering::List::GetStart(int level_index) const {
 DocxNumbering::DocxNumbering(const DocxPackage& package, const DocxStyles& styles)
     : styles_(styles),
       instances_(IndexChildren(package.GetPart("numbering"), "num", "numId")),
-      definitions_(IndexChildren(package.GetPart("numbering"), "abstractNum", "abstractNumId")) {}
+      definitions_(IndexChildren(package.GetPart("numbering"), "abstractNum", "abstractNumId")) {
+  for (const auto& [id, instance] : NodeIndex(instances_)) {
+    const List list = FindList(id);
+    for (int index = 0; index < kLevelCount; ++index) {
+      const pugi::xml_node level = list.GetLevel(index);
+      if (level && GetNumberFormat(level) == "bullet") bullets_[index].insert(ReadBullet(level));
+    }
+  }
+}
 
 std::string DocxNumbering::NumberParagraph(pugi::xml_node properties) {
   const auto [list, level_index] = ResolveListLevel(properties);
@@ -135,7 +158,8 @@ std::string DocxNumbering::NumberItem(const List& list, int level_index) {
   const pugi::xml_node level = list.GetLevel(level_index);
   if (!level) return {};
   const Counters& counters = AdvanceCounters(list, level_index);
-  if (GetNumberFormat(level) == "bullet") return FormatBullet(level);
+  if (GetNumberFormat(level) == "bullet")
+    return FormatBullet(ReadBullet(level), bullets_[level_index]);
   std::string label = GetChildValue(level, "lvlText").value();
   for (int index = 0; index <= level_index; ++index) {
     std::string_view format = GetNumberFormat(list.GetLevel(index));

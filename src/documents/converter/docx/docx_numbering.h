@@ -58,6 +58,7 @@ class DocxNumbering {
   const DocxStyles& styles_;
   NodeIndex instances_;
   NodeIndex definitions_;
+  std::array<std::set<std::string>, kLevelCount> bullets_;  // Of all lists, by their level.
   std::map<pugi::xml_node, Counters> counters_;  // Lists with one definition share their counters.
   std::set<pugi::xml_node> applied_overrides_;
   pugi::xml_document built_in_lists_;

@@ -86,6 +86,7 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
     const std::vector<RuledTable> previous_page_tables = std::exchange(tables, {});
     for (PageContent& content : page) {
       LinkFootnotes(content.words);
+      ReplaceLetterBullets(content.words);
       std::ranges::move(FormatRuledTables(content, previous_page_tables),
                         std::back_inserter(tables));
     }

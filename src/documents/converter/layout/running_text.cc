@@ -3,6 +3,7 @@
 #include <cctype>
 #include <cmath>
 #include <map>
+#include <optional>
 #include <regex>
 #include <set>
 #include <utility>
@@ -211,6 +212,51 @@ std::string RemovePageNumber(const std::string& text) {
       std::regex::icase);
   return text.size() > kMaxRunningTextBytes ? text
                                             : JoinLines(std::regex_replace(text, kPageNumber, ""));
+}
+
+struct NumberedText {
+  std::string text;  // Without the number.
+  int number = 0;
+};
+
+// Splits a row such as "Supply Agreement - 3", "A-3" or "Seite 3 von 9". At the top of a page, such
+// a row can be a title, unless it is in the margin.
+std::optional<NumberedText> SplitPossiblePageNumber(const MarginRow& row, bool is_top) {
+  static const std::regex kNamedNumber(
+      R"(^(.*\b(?:Seite|P(?:a|á)gina|Side|Sida|Strona) )(\d{1,4})(?:( (?:von|de|di|van|af|av|z) )\d+| ?/ ?\d+)?(\D*)$)");
+  static const std::regex kLastNumber(R"(^(.*(?:[-|]|–|—|•|·) ?|\S.* \S*[A-Za-z] )(\d{1,4})()()$)");
+  static const std::regex kFirstNumber(R"(^()(\d{1,4})()( ?(?:[-|]|–|—|•|·) \D.*)$)");
+  std::smatch match;
+  if (row.text.size() > kMaxRunningTextBytes || row.text != row.full_text) return std::nullopt;
+  if (!std::regex_match(row.text, match, kNamedNumber) &&
+      ((is_top && row.is_outside_margin) || (!std::regex_match(row.text, match, kLastNumber) &&
+                                             !std::regex_match(row.text, match, kFirstNumber))))
+    return std::nullopt;
+  return NumberedText{JoinLines(match.str(1) + match.str(3) + match.str(4)), std::stoi(match[2])};
+}
+
+// Removes a number from a row's `text` if it counts the pages: it does not exceed the page's own,
+// and a page nearby has the same row with its number.
+void RemoveCountingNumbers(std::vector<std::vector<MarginRow>>& pages, bool is_top) {
+  // By the text and the difference between the page and the number.
+  std::map<std::pair<std::string, int>, std::vector<std::pair<int, MarginRow*>>> series;
+  for (int index = 0; index < std::ssize(pages); ++index) {
+    for (MarginRow& row : pages[index]) {
+      const std::optional<NumberedText> numbered = SplitPossiblePageNumber(row, is_top);
+      if (numbered && numbered->number > 0 && numbered->number <= index + 1 &&
+          numbered->text.size() > 1)
+        series[{numbered->text, index - numbered->number}].emplace_back(index, &row);
+    }
+  }
+  for (const auto& [key, rows] : series) {
+    for (size_t index = 1; index < rows.size(); ++index) {
+      const auto& [previous_page, previous_row] = rows[index - 1];
+      const auto& [page, row] = rows[index];
+      if (page > previous_page && page - previous_page <= 2 &&
+          HaveSameBaseline(*previous_row, *row))
+        previous_row->text = row->text = key.first;
+    }
+  }
 }
 
 // Returns whether `segment` is "3/9" or "3 of 9" on page 3 of 9.
@@ -522,6 +568,7 @@ std::vector<MarginLines> ExtractRunningText(std::span<PageContent* const> pages)
                                   JoinLines(full_text), edge_distance >= kUsualMargin - 1});
       }
     }
+    RemoveCountingNumbers(margins, is_top);
     std::map<std::string, bool> is_title_by_text;
     for (int index = 0; index < std::ssize(pages); ++index) {
       for (const MarginRow& row : margins[index]) {

@@ -268,6 +268,24 @@ bool IsListLabel(const std::string& text) {
   return text.size() <= kMaxLabelBytes && std::regex_match(text, kLabel);
 }
 
+void ReplaceLetterBullets(std::span<Word> words) {
+  constexpr double kMinTabEm = 0.7;
+  // Returns the gap after the word at `index`, or no value at the end of a line.
+  const auto measure_gap = [&](size_t index) -> std::optional<double> {
+    if (index >= words.size() || index + 1 == words.size()) return std::nullopt;
+    const Word &word = words[index], &next = words[index + 1];
+    if (std::abs(next.box.bottom - word.box.bottom) > word.font_size / 2) return std::nullopt;
+    return next.box.left - word.box.right;
+  };
+  for (size_t index = 0; index < words.size(); ++index) {
+    if (words[index].text != "o" || measure_gap(index - 1)) continue;
+    // In a justified line, all spaces are wide.
+    const double gap = measure_gap(index).value_or(0);
+    if (gap >= kMinTabEm * words[index].font_size && gap > 2 * measure_gap(index + 1).value_or(0))
+      words[index].text = "•";
+  }
+}
+
 void MarkStruckWords(PageContent& content) {
   const RuleIndex rules(content.rules);
   for (Word& word : content.words) {

@@ -34,6 +34,10 @@ bool IsRightToLeft(std::string_view text);
 // Returns whether `text` is a clause number or a bullet, such as "12.3", "(iv)" or a check box.
 bool IsListLabel(const std::string& text);
 
+// Replaces the letter "o" with a bullet where it starts a line and a tab follows it, as on the
+// second level of Word's lists. `words` is in the order of drawing.
+void ReplaceLetterBullets(std::span<Word> words);
+
 // Marks the words that a rule strikes through as deleted.
 void MarkStruckWords(PageContent& content);
 

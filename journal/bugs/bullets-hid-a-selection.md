@@ -1,0 +1,11 @@
+# Bullets hid a selected option
+
+**Found by** the tester of clients.
+
+**Symptom.** Swapping the bullets ◉ and ○, or + and -, of a Word list gave no change, nor did "● Yes ◦ No". The model did not see the selection either.
+
+**Cause.** The Word converter wrote "•" for every bullet but boxes and ticks, and the comparison equated ● and ◦ anywhere.
+
+**Fix.** The converter keeps ◉ and +, and any bullet whose opposite another list of the file has at the same level. "◦" equals "•" only at the start of a line, in a text without "●".
+
+**Tests.** `test_swapped_bullets_are_changes_if_they_state_a_choice`, `ComparisonTest.ReportsSmallChangesOfMeaning`.

@@ -1,0 +1,13 @@
+# A comparison listed a page's layout, and a wrong page
+
+**Found by** the tester of comparisons.
+
+**Symptom.** Footers such as "Supply Agreement - 2", repeated table headings, "o" bullets and „ “ were changes. A quotation across such a footer had no match. Every change of a long Word file from LibreOffice was on page 1.
+
+**Cause.** The PDF converter knew only bare page numbers and "Page N", and read "o" as a table's cell. The comparison counted page breaks even where a file records none.
+
+**Fix.** A number at either end of a margin line is a page number if it rises with the pages and does not exceed them. A top line needs to be inside the margin, so that titles such as "Exhibit A-2" stay. An "o" before a tab is a bullet. The comparison drops rows that repeat their table's first rows after a page break. A text without page breaks has a null page unless it fits on one.
+
+**Cost.** `old_page`, `new_page` and a finding's `page` can be null, also for a dense PDF of one page. Stored files keep the text of their first conversion.
+
+**Tests.** `tests/comparison/test_page_layout.py`, `ComparisonTest.IgnoresLayoutAndTypography`, `GivesNoPageInALongTextWithoutPageBreaks`.

@@ -1,0 +1,13 @@
+# `compare` missed a value that tabs moved
+
+**Found by** the tester of comparisons.
+
+**Symptom.** "Freight<tab>$500" and "Freight<tab><tab>$500" were equal, although the amount passed from the buyer's column to the seller's.
+
+**Cause.** Tabs were spacing.
+
+**Fix.** In consecutive lines with tabs, of which one has two cells after its first, a cell's first word has a column. An aligned word is `replaced` if its column and the tabs before it both differ. So filling an empty cell, or adding a column, does not list the other values.
+
+**Cost.** A tab that only realigns such a table is listed too, because the text has no tab stops.
+
+**Tests.** `ComparisonTest.ReportsAValueThatTabsMoveToAnotherColumn`.

@@ -500,3 +500,9 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The page called a stored conversation deleted](stored-conversation-was-called-deleted.md)
 - [The table editor discarded its input](table-editor-discarded-its-input.md)
 - [`compare` missed a value that tabs moved](tabs-moved-a-value-unlisted.md)
+- [Explain sent an old sentence that never existed](explain-invented-the-old-sentence.md)
+- [`extract` confirmed 1.2 for "$1.2 million"](extract-ignored-a-magnitude.md)
+- [A source's mark was on the first of two equal passages](mark-on-the-first-equal-passage.md)
+- [A passage ended between a label and its value](passage-ended-inside-a-row.md)
+- [A search gave deleted text as current](search-split-a-deletion-at-a-page-break.md)
+- [The Word export moved a list's number below its text](word-export-moved-a-list-number.md)

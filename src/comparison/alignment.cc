@@ -119,11 +119,14 @@ class WordAligner {
     }
     old_cursor_.SkipWords(1);
     new_cursor_.SkipWords(1);
-    if (MovesToAnotherTabColumn(old_words_[old_index], new_words_[new_index]))
-      return {SegmentType::kEdited, {old_index, old_index + 1, new_index, new_index + 1}};
-    const bool is_equal = old_words_[old_index].key == new_words_[new_index].key;
-    return {is_equal ? SegmentType::kUnchanged : SegmentType::kRenumbered,
-            {old_index, old_index + 1, new_index, new_index + 1}};
+    const ComparedWord& old_word = old_words_[old_index];
+    const ComparedWord& new_word = new_words_[new_index];
+    const RangePair range{old_index, old_index + 1, new_index, new_index + 1};
+    if (old_word.key == new_word.key && !MovesToAnotherTabColumn(old_word, new_word))
+      return {SegmentType::kUnchanged, range};
+    return {
+        old_word.is_label && new_word.is_label ? SegmentType::kRenumbered : SegmentType::kEdited,
+        range};
   }
 
   WordSpan old_words_;

@@ -38,8 +38,11 @@ bool HasSeparator(WordSpan words, size_t index) {
   return index < words.size() && words[index].separator != Separator::kNone;
 }
 
-void SetContext(WordSpan old_words, WordSpan new_words, const RangePair& range,
-                DocumentChange& change) {
+// Returns the new version's text before and after `range` in its sentence.
+std::pair<std::string, std::string> BuildContext(WordSpan old_words, WordSpan new_words,
+                                                 const RangePair& range) {
+  std::string text_before;
+  std::string text_after;
   const bool is_deletion = range.GetNewSize() == 0;
   const WordSpan changed_words = is_deletion ? old_words : new_words;
   const size_t changed_begin = is_deletion ? range.old_begin : range.new_begin;
@@ -49,9 +52,9 @@ void SetContext(WordSpan old_words, WordSpan new_words, const RangePair& range,
     while (begin > 0 && !new_words[begin].starts_clause &&
            range.new_begin - begin < kMaxContextWordCount)
       --begin;
-    change.text_before = (new_words[begin].starts_clause ? "" : "… ") +
-                         JoinWords(new_words.subspan(begin, range.new_begin - begin)) +
-                         (HasSeparator(changed_words, changed_begin) ? " " : "");
+    text_before = (new_words[begin].starts_clause ? "" : "… ") +
+                  JoinWords(new_words.subspan(begin, range.new_begin - begin)) +
+                  (HasSeparator(changed_words, changed_begin) ? " " : "");
   }
   if (range.new_end < new_words.size() && changed_end < changed_words.size() &&
       !changed_words[changed_end].starts_clause) {
@@ -60,10 +63,11 @@ void SetContext(WordSpan old_words, WordSpan new_words, const RangePair& range,
     };
     size_t end = range.new_end + 1;
     while (!is_clause_end(end) && end - range.new_end < kMaxContextWordCount) ++end;
-    change.text_after = (HasSeparator(changed_words, changed_end) ? " " : "") +
-                        JoinWords(new_words.subspan(range.new_end, end - range.new_end)) +
-                        (is_clause_end(end) ? "" : " …");
+    text_after = (HasSeparator(changed_words, changed_end) ? " " : "") +
+                 JoinWords(new_words.subspan(range.new_end, end - range.new_end)) +
+                 (is_clause_end(end) ? "" : " …");
   }
+  return {std::move(text_before), std::move(text_after)};
 }
 
 // An empty range lies between two words, and has the location of the first.
@@ -161,7 +165,10 @@ Result<ComparisonReport> Comparison::BuildReport() const {
     if (change.type == ChangeType::kReplaced && !changes_column &&
         std::ranges::equal(removed, added, follows_renumbering))
       change.type = ChangeType::kReferenceRenumbered;
-    SetContext(old_words, new_words, range, change);
+    std::tie(change.text_before, change.text_after) = BuildContext(old_words, new_words, range);
+    const RangePair reversed_range{range.new_begin, range.new_end, range.old_begin, range.old_end};
+    std::tie(change.old_text_before, change.old_text_after) =
+        BuildContext(new_words, old_words, reversed_range);
     report.changes.push_back(std::move(change));
   }
   return report;
@@ -189,7 +196,9 @@ nlohmann::json FormatComparisonJson(const ComparisonReport& report) {
                        {"old_page", FormatPageJson(change.old_location)},
                        {"new_page", FormatPageJson(change.new_location)},
                        {"text_before", change.text_before},
-                       {"text_after", change.text_after}});
+                       {"text_after", change.text_after},
+                       {"old_text_before", change.old_text_before},
+                       {"old_text_after", change.old_text_after}});
   }
   return {{"changes", std::move(changes)}, {"warnings", report.warnings}};
 }

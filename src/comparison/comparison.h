@@ -31,6 +31,9 @@ struct DocumentChange {
   // The rest of the new version's sentence, with the spaces that separate it from the change.
   std::string text_before;
   std::string text_after;
+  // The same of the old version, whose sentence differs if it has further changes.
+  std::string old_text_before;
+  std::string old_text_after;
 };
 
 struct ComparisonReport {

@@ -106,6 +106,14 @@ TEST(ComparisonTest, ReportsAValueThatTabsMoveToAnotherColumn) {
               testing::Contains("replaced: | $500 -> | | $500"));
 }
 
+TEST(ComparisonTest, ReportsASwappedSelectionByItsMarks) {
+  EXPECT_THAT(DescribeChanges("Renew: ☒ Yes ☐ No", "Renew: ☐ Yes ☒ No"),
+              ElementsAre("replaced: ☒ -> ☐", "replaced: ☐ -> ☒"));
+  EXPECT_THAT(DescribeChanges("☐ Gas\n☒ Water", "☐ Gas\n☐ Power\n☒ Water"),
+              ElementsAre("inserted:  -> ☐ Power"));
+  EXPECT_THAT(DescribeChanges("● Gas and oil\n● Water", "• Gas and oil\n• Water"), IsEmpty());
+}
+
 TEST(ComparisonTest, ReportsACopiedRowThatIsNoRepeatedHeading) {
   const std::string table = "| Item | Fee |\n| A | $1 |\n| B | $2 |\n";
   for (const char* row : {"| Item | Fee |", "\f| B | $2 |", "Tax\n\f| Item | Fee |"})

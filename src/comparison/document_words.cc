@@ -79,7 +79,8 @@ std::vector<ComparedWord> SplitWords(std::string_view text, WordKeys& keys) {
     offset = word.end() - text.begin();
     words.push_back({.text = word,
                      .key = keys.try_emplace(NormalizeTypography(word), keys.size()).first->second,
-                     .is_punctuation = (*match)[1].empty()});
+                     .is_punctuation = (*match)[1].empty(),
+                     .is_choice_mark = std::string_view("☐☑☒○●◉◦").contains(word)});
   }
   return words;
 }

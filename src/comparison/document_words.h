@@ -26,7 +26,8 @@ struct ComparedWord {
   bool is_punctuation : 1 = false;
   bool is_label : 1 = false;  // The number of a section, a list item or a footnote.
   bool is_in_table : 1 = false;
-  bool starts_clause : 1 = false;  // Of a paragraph or a sentence, or after ";" or ":".
+  bool is_choice_mark : 1 = false;  // A check box or a radio button.
+  bool starts_clause : 1 = false;   // Of a paragraph or a sentence, or after ";" or ":".
   // In a table of tabs, of a cell's first word: its column from 1, and the tabs since the previous
   // word. Otherwise 0.
   uint8_t tab_column = 0;

@@ -6,7 +6,8 @@ namespace seqsplit {
 namespace {
 
 bool AreAlignable(const ComparedWord& old_word, const ComparedWord& new_word) {
-  return old_word.key == new_word.key || (old_word.is_label && new_word.is_label);
+  return old_word.key == new_word.key || (old_word.is_label && new_word.is_label) ||
+         (old_word.is_choice_mark && new_word.is_choice_mark);
 }
 
 size_t CountWords(WordSpan words) {
@@ -195,7 +196,10 @@ bool IsInTable(WordSpan words, size_t begin, size_t end) {
 
 std::vector<uint32_t> ListKeys(WordSpan words) {
   std::vector<uint32_t> keys(words.size());
-  std::ranges::transform(words, keys.begin(), &ComparedWord::key);
+  // With distinct keys, two swapped marks would be aligned in place of their options' words.
+  std::ranges::transform(words, keys.begin(), [](const ComparedWord& word) {
+    return word.is_choice_mark ? UINT32_MAX : word.key;
+  });
   return keys;
 }
 

@@ -190,6 +190,14 @@ TEST(FieldExtractionTest, GivesNoPageForAnotherDateOrSign) {
   }
   EXPECT_FALSE(has_page("4 | 12 | 2027-03-01", "2027-04-12"));
   EXPECT_FALSE(has_page("| Net income | (500) |", 500));
+  EXPECT_FALSE(has_page("$1.2 million", 1.2));
+  EXPECT_FALSE(has_page("two million shares", 2));
+  EXPECT_FALSE(has_page("1.2 million shares", "1.2 billion shares"));
+  EXPECT_FALSE(has_page("$2 m", 2));
+  EXPECT_TRUE(has_page("$1.2 million", 1200000));
+  EXPECT_TRUE(has_page("two million ordinary shares", "2 million shares"));
+  EXPECT_TRUE(has_page("100 m of cable", 100));
+  EXPECT_TRUE(has_page("one hundred twenty (120) days", 120));
   EXPECT_FALSE(has_page("5%", "-5%"));
   EXPECT_FALSE(has_page("-5%", "5%"));
   EXPECT_FALSE(has_page("-$500", 500));

@@ -27,6 +27,18 @@ void AppendScalars(const json& value, std::vector<json>& scalars) {
   }
 }
 
+// Returns the key of the word that continues the number `word` of `words`, as "million" does, or an
+// empty key. Without a currency, "m" is a unit.
+std::u32string_view GetContinuation(std::span<const TextWord> words, const TextWord& word) {
+  if (&word == &words.back() || !IsNumber(word) ||
+      !ContinuesNumber(word.source, {word.source.end(), words.back().source.end()}))
+    return {};
+  const std::u32string_view next_key = (&word)[1].key;
+  const bool has_currency =
+      &word != words.data() && std::u32string_view(U"$€£").contains((&word)[-1].key);
+  return next_key == U"m" && !has_currency ? U"" : next_key;
+}
+
 // Returns a view of `passage`, which is empty unless the passage states `scalar`.
 std::string_view FindScalar(std::string_view passage, const json& scalar) {
   std::string text = scalar.is_string() ? scalar.get<std::string>() : scalar.dump();
@@ -54,9 +66,13 @@ std::string_view FindScalar(std::string_view passage, const json& scalar) {
   }
   std::vector<std::string_view> other_matches;
   const std::vector<TextWord> passage_words = ListNormalizedWords(passage);
-  for (const TextWord& word : ListNormalizedWords(text)) {
+  const std::vector<TextWord> value_words = ListNormalizedWords(text);
+  for (const TextWord& word : value_words) {
     if (word.key == U"/") continue;
-    const auto match = std::ranges::find(passage_words, word.key, &TextWord::key);
+    const auto match = std::ranges::find_if(passage_words, [&](const TextWord& other) {
+      return other.key == word.key &&
+             GetContinuation(passage_words, other) == GetContinuation(value_words, word);
+    });
     const bool is_required = IsNumber(word) || (word.source[0] >= 'A' && word.source[0] <= 'Z');
     (is_required ? required_matches : other_matches)
         .push_back(match == passage_words.end() ? "" : match->source);

@@ -5,6 +5,7 @@
 
 #include "documents/document.h"
 #include "selection/text_pattern.h"
+#include "selection/tracked_changes.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -28,18 +29,42 @@ int LimitAnswerTokens(const Review& review, int token_count) {
   return std::min(token_count, review.context_token_limit / kContextTokensPerAnswerToken);
 }
 
-// Returns the size of the first section of `text`, which is at least 3/4 of `max_byte_count`.
-size_t FindSectionSize(std::string_view text, size_t max_byte_count) {
+constexpr char kDeletionMask = '\0';
+
+// Returns `text` with kDeletionMask after the first byte of each tracked deletion, up to its last.
+// A section that started there would read as current text.
+std::string MaskDeletions(std::string_view text) {
+  std::string masked_text(text);
+  for (const std::string_view deletion : ListDeletions(text)) {
+    std::fill_n(&masked_text[deletion.data() - text.data() + 1], deletion.size() - 2,
+                kDeletionMask);
+  }
+  return masked_text;
+}
+
+// Returns the size of the first section of `text`, which is at least 3/4 of `max_byte_count` unless
+// a long deletion follows it. `masked_text` is the same range of MaskDeletions' result.
+size_t FindSectionSize(std::string_view text, std::string_view masked_text, size_t max_byte_count) {
   static const std::array kBoundaries = {
       TextPattern(R"([\n\f](?= *(?:ARTICLE|Article|SCHEDULE|EXHIBIT|\d{1,3}\.) +[A-Z\d]))"),
-      TextPattern(R"(\.\s*[\n\f])"), TextPattern(R"(\.\s)"), TextPattern(R"([ \n\f])")};
+      TextPattern(R"(\.\s*[\n\f]|[]|]\n)"), TextPattern(R"(\.\s)"), TextPattern(R"([ \n\f])")};
   if (text.size() <= max_byte_count) return text.size();
-  const std::string_view prefix = text.substr(0, max_byte_count);
-  for (const TextPattern& boundary : kBoundaries) {
-    const auto matches = boundary.FindAllMatches(prefix.substr(max_byte_count / 4 * 3));
-    if (!matches.empty()) return matches.back()[0].end() - text.begin();
+  const auto find_boundary = [&](std::string_view source, size_t min_size) -> size_t {
+    for (const TextPattern& boundary : kBoundaries) {
+      const auto matches =
+          boundary.FindAllMatches(source.substr(0, max_byte_count).substr(min_size));
+      if (!matches.empty()) return matches.back()[0].end() - source.begin();
+    }
+    return 0;
+  };
+  const size_t min_size = max_byte_count / 4 * 3;
+  if (const size_t size = find_boundary(masked_text, min_size)) return size;
+  if (masked_text[max_byte_count - 1] == kDeletionMask) {
+    const size_t deletion_offset = masked_text.find_last_not_of(kDeletionMask, max_byte_count - 1);
+    if (deletion_offset > 0 && deletion_offset != std::string_view::npos) return deletion_offset;
   }
-  return prefix.size() - MeasurePartialCharacter(prefix);
+  if (const size_t size = find_boundary(text, min_size)) return size;
+  return max_byte_count - MeasurePartialCharacter(text.substr(0, max_byte_count));
 }
 
 std::string FormatNote(const json& note) {
@@ -51,10 +76,12 @@ std::string FormatNote(const json& note) {
 }  // namespace
 
 void AppendSections(Review& review, size_t document_index, std::string_view text) {
+  const std::string masked_text = MaskDeletions(text);
   int page = text.contains(kPageBreak) ? 1 : 0;
   for (size_t begin = 0; begin < text.size();) {
     const size_t end =
-        begin + FindSectionSize(text.substr(begin), LimitInputBytes(review, kMaxSectionByteCount));
+        begin + FindSectionSize(text.substr(begin), std::string_view(masked_text).substr(begin),
+                                LimitInputBytes(review, kMaxSectionByteCount));
     const int last_page =
         page + static_cast<int>(std::count(&text[begin], &text[end - 1], kPageBreak));
     review.sections.push_back({document_index, begin, end, page, last_page});

@@ -59,5 +59,22 @@ TEST(SectionsTest, MethodNamesTruncatedNotes) {
               testing::HasSubstr("1 note(s) reached the length limit"));
 }
 
+TEST(SectionBoundaryTest, SectionStartsOutsideADeletionAndARow) {
+  std::string long_deletion = "Rent is due. [deleted: ";
+  while (long_deletion.size() < 900) long_deletion += "It may sublet. ";
+  for (const std::string& line :
+       {std::string("[deleted: It may sublet. It may keep pets.]"),
+        std::string("| Repair. Parts too. | $5 |"), long_deletion + "]"}) {
+    std::string text;
+    while (text.size() < 9000) text += line + '\n';
+    Review review{.context_token_limit = 2600};
+    AppendSections(review, 0, text);
+    for (const DocumentSection& section : review.sections) {
+      const std::string_view rest = std::string_view(text).substr(section.begin);
+      EXPECT_TRUE(rest.starts_with(line) || rest.starts_with("[deleted: ")) << rest.substr(0, 40);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -1,8 +1,9 @@
 #include "search/passage_splitter.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "selection/sentence_splitter.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 namespace {
@@ -11,13 +12,30 @@ constexpr size_t kMaxPassageBytes = 600;
 // A passage of this size ends before a paragraph or a heading.
 constexpr size_t kMinParagraphBytes = 250;
 
+// Splits `text` at its page breaks. One inside a tracked deletion counts at that deletion's end,
+// because the rest would read as current text without its label.
+std::vector<std::string_view> SplitAtPageBreaks(std::string_view text) {
+  const std::vector<std::string_view> deletions = ListDeletions(text);
+  std::vector<std::string_view> parts;
+  for (size_t begin = 0; begin < text.size();) {
+    size_t end = std::min(text.find('\f', begin), text.size());
+    for (auto deletion =
+             std::ranges::upper_bound(deletions, text.begin() + end, {}, std::ranges::end);
+         deletion != deletions.end() && deletion->begin() < text.begin() + end; ++deletion)
+      end = std::min(text.find_first_of(" \t\n\f", deletion->end() - text.begin()), text.size());
+    parts.push_back(text.substr(begin, end - begin));
+    begin = end + 1;
+  }
+  return parts;
+}
+
 }  // namespace
 
 std::vector<ByteRange> SplitIntoPassages(std::string_view text) {
   std::vector<ByteRange> passages;
-  for (const auto page : std::views::split(text, '\f')) {
+  for (const std::string_view page : SplitAtPageBreaks(text)) {
     size_t byte_count = 0;  // Of the last passage, without repeated white space.
-    for (const Sentence& sentence : SplitIntoSentences({page.begin(), page.end()})) {
+    for (const Sentence& sentence : SplitIntoSentences(page)) {
       const size_t begin = sentence.source.data() - text.data();
       if (byte_count == 0 || byte_count + sentence.text.size() > kMaxPassageBytes ||
           (byte_count >= kMinParagraphBytes && sentence.boundary >= Boundary::kParagraph)) {

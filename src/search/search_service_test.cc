@@ -43,6 +43,32 @@ TEST(PassageSplitterTest, CoversEveryWordOnceWithinPages) {
   EXPECT_EQ(end, text.size() - 1);
 }
 
+TEST(PassageSplitterTest, KeepsADeletionAcrossAPageBreakWhole) {
+  const std::string text = "Pay. [deleted: It may \fsublet.][deleted: So \fit is.] No pets.\fEnd.";
+  std::vector<std::string> passages;
+  for (const auto [begin, end] : SplitIntoPassages(text))
+    passages.push_back(text.substr(begin, end - begin));
+  EXPECT_THAT(passages, ElementsAre("Pay. [deleted: It may \fsublet.][deleted: So \fit is.]",
+                                    "No pets.", "End."));
+}
+
+TEST(PassageSplitterTest, KeepsAValueWithItsLabel) {
+  for (const char* format :
+       {"| Inspection and repair of roof terrace {0}, including all parts. | ${0}00 |",
+        "| May the Tenant sublet the roof terrace number {0} to any others? | No |",
+        "| ☐ | {0}. The Tenant may sublet the roof terrace to others |",
+        "May the Tenant sublet the roof terrace number {0} to any others? ☐ Yes ☒ No",
+        "☐\tThe Tenant may sublet the roof terrace number {0} to any others."}) {
+    std::string text = "\n";
+    for (int index = 1; index < 40; ++index)
+      text += fmt::format(fmt::runtime(format), index) + '\n';
+    const std::vector<ByteRange> passages = SplitIntoPassages(text);
+    EXPECT_GT(passages.size(), 3);
+    for (const auto [begin, end] : passages)
+      EXPECT_TRUE(text[begin - 1] == '\n' && text[end] == '\n') << text.substr(begin, end - begin);
+  }
+}
+
 class SearchServiceTest : public testing::Test {
  protected:
   SearchResult SearchMatter(const std::string& text, std::chrono::milliseconds timeout = 60s) {

@@ -70,8 +70,11 @@ std::vector<SectionReference> ListSectionHeadings(std::string_view document) {
 
   std::vector<SectionReference> evidence;
   for (const Sentence& sentence : SplitIntoSentences(document)) {
+    const size_t border_size =
+        std::min(sentence.source.find_first_not_of("| "), sentence.source.size());
     const size_t skipped_count =
-        std::min(rejected_offsets.count(sentence.source.begin()), sentence.heading_labels.size());
+        std::min(rejected_offsets.count(sentence.source.begin() + border_size),
+                 sentence.heading_labels.size());
     for (const std::string& label : std::span(sentence.heading_labels).subspan(skipped_count)) {
       evidence.push_back({label, sentence.source});
     }

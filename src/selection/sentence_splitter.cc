@@ -25,6 +25,8 @@ struct Word {
   std::string section_label;        // Of the last heading up to this word.
   bool is_in_heading = false;       // No sentence has ended since that heading.
   bool continues_deletion = false;  // A passage that started here would read as current text.
+  bool continues_row = false;  // A passage that started here would lack a label or a check box.
+  bool starts_heading_row = false;
 };
 
 bool IsLowerCase(char byte) { return 'a' <= byte && byte <= 'z'; }
@@ -115,6 +117,23 @@ void ClassifyBoundary(std::string_view document, std::span<const Word> words, Wo
   }
 }
 
+// A row is a line of a table, or one with a check box or a radio button. A longer one is prose.
+void MarkRows(std::string_view document, std::span<Word> words) {
+  constexpr size_t kMaxRowByteCount = 1000;
+  static const TextPattern kRow(R"((?m)^\f?(?:\||[^\n]{0,1000}?(?:☐|☑|☒|◉|○))[^\n]*+)");
+  const auto get_begin = [](const Word& word) { return word.source.begin(); };
+  for (const TextPattern::Match& line : kRow.FindAllMatches(document)) {
+    const std::span row(std::ranges::lower_bound(words, line[0].begin(), {}, get_begin),
+                        std::ranges::lower_bound(words, line[0].end(), {}, get_begin));
+    if (row.empty() || line[0].size() > kMaxRowByteCount) continue;
+    for (Word& word : row.subspan(1)) {
+      word.continues_row = true;
+      row.front().starts_heading_row |= word.heading_label.has_value();
+    }
+    if (row.front().starts_heading_row) row.front().boundary = Boundary::kHeading;
+  }
+}
+
 std::vector<Word> SplitIntoWords(std::string_view document) {
   // U+00A0 is a space too. A long run is cut after 100 bytes, at the end of a character.
   static const TextPattern kWord(
@@ -132,6 +151,7 @@ std::vector<Word> SplitIntoWords(std::string_view document) {
     offset += static_cast<int>(word.text.size()) + 1;
     words.push_back(std::move(word));
   }
+  MarkRows(document, words);
   return words;
 }
 
@@ -140,8 +160,12 @@ int MeasureWords(std::span<const Word> words) {
 }
 
 bool StartsSentence(std::span<const Word> open_words, const Word& word) {
-  if (word.boundary < Boundary::kSentence || word.continues_deletion) return false;
-  if (word.heading_label && !open_words.front().heading_label) return true;
+  if (word.boundary < Boundary::kSentence || word.continues_deletion || word.continues_row)
+    return false;
+  const auto starts_heading = [](const Word& first) {
+    return first.heading_label || first.starts_heading_row;
+  };
+  if (starts_heading(word) && !starts_heading(open_words.front())) return true;
   return MeasureWords(open_words) >=
          (word.text.starts_with('"') ? kMinDefinitionByteCount : kMinSentenceByteCount);
 }
@@ -149,12 +173,16 @@ bool StartsSentence(std::span<const Word> open_words, const Word& word) {
 // Returns the index of a strong boundary near the middle, or 0 if `words` cannot be split.
 size_t FindSplitIndex(std::span<const Word> words) {
   constexpr double kImbalanceCost = 4;
+  constexpr double kRowCost = 12;  // It exceeds the range of the other scores.
   const int byte_count = MeasureWords(words);
   const auto score_boundary = [&](const Word& word) {
     const int offset = word.offset - words.front().offset;
-    if (offset == 0 || word.continues_deletion) return -2 * kImbalanceCost;
-    if (std::min(offset, byte_count - offset) < kMinSentenceByteCount) return -kImbalanceCost;
-    return static_cast<int>(word.boundary) -
+    if (offset == 0 || word.continues_deletion) return -HUGE_VAL;
+    const bool is_at_border = word.text == "|" || (&word)[-1].text == "|";
+    const double row_cost = word.continues_row ? kRowCost * (is_at_border ? 2 : 1) : 0;
+    if (std::min(offset, byte_count - offset) < kMinSentenceByteCount)
+      return -kImbalanceCost - row_cost;
+    return static_cast<int>(word.boundary) - row_cost -
            kImbalanceCost * std::abs(1.0 * offset / byte_count - 0.5);
   };
   return std::ranges::max_element(words, {}, score_boundary) - words.begin();

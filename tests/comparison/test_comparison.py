@@ -209,3 +209,25 @@ def test_page_compares_stored_files_by_link(cluster, page, staff_key, tmp_path):
     page.browser.execute_script("location.hash = arguments[0]", "/".join(["compare", *ids]))
     page.wait_for_text(".change-count", "8 changes")
     assert page.get_texts(".versions .document-name") == ["old.txt", "new.txt"]
+
+
+def test_explanation_gets_the_real_sentence_of_each_version(page, staff_key, tmp_path):
+    record_script = """
+    const originalFetch = window.fetch;
+    window.fetch = (url, options) => {
+      if (url.endsWith("/v1/responses")) window.sentInput = JSON.parse(options.body).input;
+      return originalFetch(url, options);
+    };
+    window.tokenCount = 1;
+    """
+    sentences = [f"Pay {fee} to the agent within {fee[1]} days." for fee in ("$500", "$600")]
+    page.find("a[href='#compare']").click()
+    page.find(".versions")
+    inputs = page.browser.find_elements("css selector", ".versions input")
+    for file_input, path in zip(inputs, write_versions(tmp_path, *sentences), strict=True):
+        file_input.send_keys(str(path))
+    page.browser.execute_script(record_script)
+    page.find(".explain").click()
+    page.wait_for_text(".explanation", "The model wrote this")
+    expected = "Old version: {}\n\nNew version: {}\n\nThe change to explain: $500 → $600\n"
+    assert expected.format(*sentences) in page.browser.execute_script("return sentInput")

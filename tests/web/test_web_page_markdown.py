@@ -126,6 +126,29 @@ def test_page_copy_and_word_keep_words_unjoined_and_in_order(page, staff_key):
     assert mismatches[:3] == []
 
 
+def test_word_keeps_each_list_number_before_its_text(page, staff_key):
+    script = """
+    const { renderMarkdown } = await import("/assets/markdown.js");
+    const { convertToBlocks } = await import("/assets/export_blocks.js");
+    const readBlock = ({ list_marker: marker = "", runs }) =>
+      `${marker} ${runs.map(({ text }) => text).join("")}`;
+    return arguments[0].map((markdown) => {
+      const answer = document.createElement("div");
+      answer.append(...renderMarkdown(markdown));
+      return convertToBlocks(answer).map(readBlock).join(" ");
+    });
+    """
+    generator = random.Random(1)
+    prefixes = ["- {0}. ", "{0}. ", "{0}. - ", "- - {0}) ", "   - {0}. ", "{0}. 1{0}) ", "- {0}.\n"]
+    answers = [
+        "\n".join(generator.choice(prefixes).format(index) + f"w{index}" for index in range(1, 5))
+        for _ in range(300)
+    ]
+    page.find("textarea")
+    for answer, text in zip(answers, page.browser.execute_script(script, answers), strict=True):
+        assert re.findall(r"w?\d+", text) == re.findall(r"w?\d+", answer), answer
+
+
 def test_values_keep_their_signs_inside_markup(page, staff_key):
     templates = [
         "**Fee: {} net**",

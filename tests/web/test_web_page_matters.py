@@ -3,7 +3,7 @@
 import pytest
 from api_support import build_pdf
 from browser_support import FORCE_ANSWER_SCRIPT
-from document_support import encode_image, scan_first_page
+from document_support import draw_pdf, encode_image, scan_first_page
 from library_support import LibraryUser
 from local_cluster import wait_until
 from selenium.webdriver.common.keys import Keys
@@ -292,6 +292,39 @@ def test_citation_of_a_search_answer_finds_its_hit_by_path(cluster, page):
     match = {"origin": "text", "file": "2/a.pdf", "page": 1, "text": "$5"}
     [citation] = page.browser.execute_script(script, hits, match)
     assert citation["match"]["hit"] == hits[1]
+
+
+@pytest.mark.parametrize("file_name", ["lease.pdf", "lease.txt"])
+def test_mark_is_on_the_cited_one_of_two_equal_passages(page, ana, file_name):
+    script = """
+    const { ClusterClient } = await import("/assets/client.js");
+    const { openHit } = await import("/assets/matter_search.js");
+    openHit(new ClusterClient(arguments[0]), arguments[1]);
+    """
+    lines = [PARKING_CLAUSE, "Café règles: déjà vu.", PARKING_CLAUSE]
+
+    def paint(canvas):
+        for index, line in enumerate(lines):
+            canvas.drawString(60, 742 - 100 * index, line)
+
+    content = draw_pdf(paint) if file_name == "lease.pdf" else "\n".join(lines).encode()
+    file_id = ana.upload_file(ana.matter_id, content, filename=file_name)["id"]
+    text = ana.request_json("GET", f"/v1/files/{file_id}/text")["text"]
+    begin = text.encode().rindex(PARKING_CLAUSE.encode())
+    open_page(page, ana, "matters")
+    page.find("#sign-out")
+    hit = {"file_id": file_id, "filename": file_name, "text": PARKING_CLAUSE, "begin": begin}
+    page.browser.execute_script(script, ana.api_key, hit)
+    if file_name == "lease.pdf":
+        page.find(".original-page mark")
+        [(_, top, bottom)] = page.browser.execute_script(MARK_SCRIPT)
+        assert top < 297 < bottom
+    else:
+        page.find(".file-content .focused")
+        assert page.get_texts(".file-content span") == [
+            text[: -len(PARKING_CLAUSE)],
+            PARKING_CLAUSE,
+        ]
 
 
 def test_passage_is_aligned_despite_the_notation(cluster, page):

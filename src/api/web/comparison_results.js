@@ -20,11 +20,15 @@ function formatLocation(section, page) {
 }
 
 // The model gets one change in its sentence, and so cannot miss it or report others.
-function buildExplanationPrompt({ text_before: before, old_text: oldText, new_text: newText, text_after: after }) {
-  const formatVersion = (text) => (before + text + after).replace(/ +/g, " ") || "(absent)";
+function buildExplanationPrompt(change) {
+  const formatVersion = (...texts) => texts.join("").replace(/ +/g, " ") || "(absent)";
+  const oldVersion = formatVersion(change.old_text_before, change.old_text, change.old_text_after);
+  const newVersion = formatVersion(change.text_before, change.new_text, change.text_after);
+  const hasOtherChanges = oldVersion !== formatVersion(change.text_before, change.old_text, change.text_after);
+  const subject = `The change to explain: ${formatVersion(change.old_text)} → ${formatVersion(change.new_text)}\n\n`;
   return (
-    `One passage of a document was changed.\n\nOld version: ${formatVersion(oldText)}\n\n` +
-    `New version: ${formatVersion(newText)}\n\n` +
+    `One passage of a document was changed.\n\nOld version: ${oldVersion}\n\nNew version: ${newVersion}\n\n` +
+    (hasOtherChanges ? subject : "") +
     "In at most three sentences, explain what this change means in practice. Use only this passage."
   );
 }

@@ -40,12 +40,12 @@ class BlockBuilder {
     }
     this.appendChildren(element, paragraphFormat, runFormat);
     this.#flushListMarker(paragraphFormat);
-    this.#paragraph = undefined;
   }
 
-  // The marker of an item without text can be the answer, as in "12940."
+  // Ends the paragraph. The marker of an item without text can be the answer, as in "12940."
   #flushListMarker(paragraphFormat) {
     if (this.#listMarker) this.#appendRun(paragraphFormat, { text: "" });
+    this.#paragraph = undefined;
   }
 
   #appendRun(paragraphFormat, run) {

@@ -6,7 +6,10 @@ import { downloadBlob } from "./export.js";
 import { formatFilePath } from "./matter_api.js";
 import { findPassageRuns, mergeLineBoxes } from "./passage_alignment.js";
 
-/** `file` is {id, name}. `passage`, which is optional, is {text, pageNumber} with its first page. */
+/**
+ * `file` is {id, name}. `passage`, which is optional, is {text, pageNumber} with its first page. It
+ * can have `begin`, an index of the file's normalized text, or `byteOffset`, one of its UTF-8.
+ */
 export function openFileViewer(client, file, passage) {
   new FileViewer(client, file, passage).open();
 }
@@ -88,6 +91,14 @@ class FileViewer {
     return this.#textReply.text.normalize();
   }
 
+  /** Returns an index of the normalized `text` from which the passage's next occurrence is itself. */
+  #getSearchStart(text) {
+    const { begin, byteOffset, pageNumber } = this.passage;
+    if (byteOffset === undefined) return begin ?? text.split("\f", pageNumber - 1).join("\f").length;
+    const prefixBytes = new TextEncoder().encode(this.#textReply.text).subarray(0, byteOffset);
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(prefixBytes).normalize().length;
+  }
+
   /** Cancels the loading of other content, and runs `load` with the signal of this one. */
   async #replaceContent(load) {
     this.#controller.abort();
@@ -112,7 +123,7 @@ class FileViewer {
       const ranges = [];
       if (this.passage) {
         const passageText = this.passage.text.normalize();
-        const begin = text.indexOf(passageText, text.split("\f", this.passage.pageNumber - 1).join("\f").length);
+        const begin = text.indexOf(passageText, this.#getSearchStart(text));
         if (begin >= 0) ranges.push({ begin, end: begin + passageText.length, className: "focused" });
       }
       this.#content.replaceChildren(createElement("div", { className: "document-text" }, ...renderPages(text, ranges)));
@@ -144,10 +155,13 @@ class FileViewer {
       this.#content.replaceChildren(createElement("div", { className: "original-page" }, canvas));
       const passageText = this.passage?.text.split("\f")[pageNumber - this.passage.pageNumber];
       if (!passageText?.trim()) return undefined;
-      let runs = findPassageRuns(page.words, passageText);
+      const text = pageNumber === this.passage.pageNumber && (await this.#readText().catch(() => ""));
+      signal.throwIfAborted();
+      const precedingText = text ? text.slice(0, this.#getSearchStart(text)).split("\f")[pageNumber - 1] : "";
+      let runs = findPassageRuns(page.words, passageText, precedingText);
       if (runs.length === 0) {
         this.#notices.replaceChildren(createNotice("info", "Looking for the passage in the image of this page…"));
-        runs = findPassageRuns((await readPage(true)).words, passageText);
+        runs = findPassageRuns((await readPage(true)).words, passageText, precedingText);
       }
       return this.#markRuns(canvas, runs);
     });

@@ -13,7 +13,7 @@ const UNMARKED_WORDS = ["and", "are", "for", "the"];
 
 /** `hit` is a result of a search or of a file_search call. */
 export function openHit(client, hit) {
-  const passage = { text: hit.text ?? hit.content[0].text, pageNumber: hit.page ?? 1 };
+  const passage = { text: hit.text ?? hit.content[0].text, pageNumber: hit.page ?? 1, byteOffset: hit.begin };
   openFileViewer(client, { id: hit.file_id, name: hit.filename }, passage);
 }
 

@@ -39,15 +39,32 @@ function alignTokens(passageTokens, pageTokens) {
   return pairs;
 }
 
+/** Returns the start indices of the disjoint occurrences of `phrase` in `tokens`. */
+function listOccurrences(tokens, phrase) {
+  const indices = [];
+  for (let index = 0; phrase.length > 0 && index < tokens.length; index++) {
+    if (!phrase.every((token, offset) => tokens[index + offset] === token)) continue;
+    indices.push(index);
+    index += phrase.length - 1;
+  }
+  return indices;
+}
+
 /**
  * Returns runs of consecutive `words`, each of which has a `text`, that are `passageText`. The
- * result is empty unless most of the passage is on the page.
+ * result is empty unless most of the passage is on the page. `precedingText` is the page's converted
+ * text before the passage, which can have copies of it.
  */
-export function findPassageRuns(words, passageText) {
+export function findPassageRuns(words, passageText, precedingText = "") {
   const passageTokens = listTokens(passageText).slice(0, MAX_PASSAGE_TOKEN_COUNT);
   const tokenLists = words.map(({ text }) => listTokens(text));
   const pageTokens = tokenLists.flat().slice(0, MAX_PAGE_TOKEN_COUNT);
   const wordIndices = tokenLists.flatMap((tokens, index) => tokens.map(() => index));
+  const copyCount = listOccurrences(listTokens(precedingText), passageTokens).length;
+  // The page can lack a copy, such as a comment's, so its last one stays.
+  for (const index of listOccurrences(pageTokens, passageTokens).slice(0, -1).slice(0, copyCount)) {
+    pageTokens.fill(null, index, index + passageTokens.length);
+  }
   const runs = [];
   let matchCount = 0;
   while (runs.length < MAX_RUN_COUNT && matchCount < passageTokens.length) {

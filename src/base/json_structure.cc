@@ -22,4 +22,27 @@ JsonStructure ClassifyJsonStructure(std::string_view text, int max_depth, int ma
   return JsonStructure::kWithinLimits;
 }
 
+std::string KeepTopLevelScalars(std::string_view text) {
+  constexpr size_t kMaxStringByteCount = 256;
+  constexpr size_t kMaxResultByteCount = 64 << 10;
+  std::string result;
+  int depth = 0;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const size_t begin = offset;
+    const char character = text[offset];
+    if (character == '"') {
+      for (++offset; offset < text.size() && text[offset] != '"'; ++offset)
+        offset += text[offset] == '\\';
+    }
+    if (character == ']' || character == '}') --depth;
+    if (depth <= 1 && static_cast<unsigned char>(character) > ' ') {
+      const std::string_view token = text.substr(begin, offset + 1 - begin);
+      result += token.size() > kMaxStringByteCount ? R"("")" : token;
+      if (result.size() > kMaxResultByteCount) return "";
+    }
+    if (character == '[' || character == '{') ++depth;
+  }
+  return result;
+}
+
 }  // namespace seqsplit

@@ -190,6 +190,9 @@ struct ReadRegistryCall {
 // Event: StatusRead.
 struct ReadStatusCall {
   bool includes_requests = true;  // Formatting them takes milliseconds of the core's thread.
+  // StatusRead::context_token_limit counts workers only if a request with these may use them.
+  std::string principal;
+  std::string cache_scope;
 };
 
 // Pauses this node's flex tasks until the call is closed, so that the caller gets the CPU. It has

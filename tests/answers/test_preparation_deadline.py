@@ -3,11 +3,13 @@
 import base64
 import json
 import os
+import random
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from api_support import CHAT_PATH, build_chat_body, build_pdf
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, build_pdf
 from document_support import encode_image, scan_first_page
 from local_cluster import wait_until
 
@@ -80,3 +82,44 @@ def repeat_request(cluster, idempotency_key, repeat_deadline_ms):
 def test_repeat_with_a_shorter_deadline_gets_the_stored_answer(cluster):
     response_id, results = repeat_request(cluster, "short", 1000)
     assert set(results) == {response_id}, results
+
+
+def test_refusal_does_not_wait_for_the_lookup_of_its_key(start_cluster):
+    """The lookup needs a reply from one of the two paused nodes."""
+    cluster = start_cluster()
+    scan = scan_first_page(build_pdf(["The tenant pays the rent of 900 each month. " * 40]))
+    scan = scan.convert("1")
+    data = encode_image(scan, "PDF", save_all=True, append_images=[scan] * 30, resolution=200)
+    part = {"type": "file", "file": {"file_data": base64.b64encode(data).decode()}}
+    body = build_chat_body([part], deadline_ms=1000)
+    with ThreadPoolExecutor() as executor:
+        start_time = time.monotonic()
+        options = {"headers": {"Idempotency-Key": "row-1"}}
+        reply = executor.submit(cluster.nodes[0].request_json, CHAT_PATH, body, 503, **options)
+        time.sleep(0.3)
+        for node in cluster.nodes[1:]:
+            node.send_signal(signal.SIGSTOP)
+        reply.result()
+        elapsed_s = time.monotonic() - start_time
+    for node in cluster.nodes[1:]:
+        node.send_signal(signal.SIGCONT)
+    assert elapsed_s < 1.5
+
+
+def test_refusal_of_a_large_body_does_not_wait_for_a_thread(start_cluster):
+    node = start_cluster(node_count=2).nodes[0]
+    contract = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
+    words = (contract * (1_900_000 // len(contract))).split(" ")
+    shuffled_words = random.Random(1).sample(words, len(words))
+    comparison = {"old_text": " ".join(words), "new_text": " ".join(shuffled_words)}
+    # The comparisons occupy all threads that one person can have.
+    with ThreadPoolExecutor() as executor:
+        for _ in range(6):
+            executor.submit(node.open_url, "/v1/comparisons", comparison)
+        time.sleep(0.5)
+        start_time = time.monotonic()
+        body = build_chat_body("a " * 100_000, deadline_ms=500)
+        error = node.request_json(CHAT_PATH, body, 503)["error"]
+        elapsed_s = time.monotonic() - start_time
+        node.stop()
+    assert "not ready in time" in error["message"] and elapsed_s < 1.25

@@ -3,10 +3,8 @@
 import http.client
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
 from known_issues import check_known_issue, mark_known_issue, poll_until
 from library_support import LibraryUser
 from local_cluster import LocalCluster
@@ -35,28 +33,6 @@ def test_attribute_updates_leave_no_record_each(cluster):
         editor.set_file_state(file_id, index)
     is_bounded = poll_until(lambda: count_records() < initial_count + 10, 3)
     check_known_issue(is_bounded, f"{count_records() - initial_count} records were added")
-
-
-@mark_known_issue("the deadline of a body of over 128 KiB is read in a worker job", is_strict=False)
-def test_refusal_of_a_large_request_does_not_wait_for_two_comparisons(cluster):
-    node = cluster.nodes[0]
-    contract = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
-    words = (contract * (1_900_000 // len(contract))).split(" ")
-    shuffled_words = random.Random(1).sample(words, len(words))
-    comparison = {"old_text": " ".join(words), "new_text": " ".join(shuffled_words)}
-
-    def get_reply_time(path, body):
-        node.open_url(path, body, timeout_s=300).close()
-        return time.monotonic()
-
-    with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(get_reply_time, "/v1/comparisons", comparison) for _ in range(2)]
-        time.sleep(0.5)
-        start_time = time.monotonic()
-        body = build_chat_body("a " * 100_000, deadline_ms=100)
-        reply_s = get_reply_time(CHAT_PATH, body) - start_time
-        comparison_s = min(future.result() for future in futures) - start_time
-    check_known_issue(reply_s < max(0.5, comparison_s / 2), f"{reply_s=}, {comparison_s=}")
 
 
 @mark_known_issue("the write timeout of 30 s counts from the start of the reply")

@@ -60,6 +60,7 @@ class AsioHttpServer final : public HttpServer {
     threads_.clear();
     services_.directory->StopThreads();
     services_.workers.StopThreads();
+    services_.body_scan_workers.StopThreads();
     services_.library_workers.StopThreads();
     services_.library_write_workers.StopThreads();
     services_.encoder_workers.StopThreads();

@@ -87,6 +87,7 @@ struct ApiServices {
                               size_t{64} << 20};
   SharedQuota flex_conversion_quota{"file conversions of flex requests", 2, 2};
   WorkerPool workers;
+  WorkerPool body_scan_workers{2};  // Each job is one pass over a body, and waits for nothing.
   // For jobs that can wait for the sentence encoder. It embeds short texts first, so long ones must
   // not occupy their threads.
   WorkerPool encoder_workers;
@@ -200,7 +201,8 @@ struct RequestContext {
 
   // Reads the cluster's status, by default without the list of requests.
   Awaitable<ApiResult<StatusRead>> ReadStatus(bool includes_requests = false) const {
-    return RunCall<StatusRead, ReadStatusCall>(includes_requests);
+    return RunCall<StatusRead, ReadStatusCall>(includes_requests, principal.GetRecordOwner(),
+                                               principal.GetCacheScope());
   }
 
   // Reads one of the principal's records. One that the key does not open gives status 404.

@@ -16,6 +16,7 @@
 #include "api/reviews/internal_client.h"
 #include "api/reviews/review_routes.h"
 #include "api/search/search_routes.h"
+#include "base/json_structure.h"
 #include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
 
@@ -218,9 +219,21 @@ Awaitable<bool> TrySendResponse(HttpExchange& exchange, HttpResponse response) {
   co_return true;
 }
 
+// The handler's own parse of the body can wait for a worker thread and for the parser's lock.
+Awaitable<void> StartDeadlineTimer(const RequestContext& context) {
+  const auto read_tier = [&] {
+    const auto body = ParseJsonBody(KeepTopLevelScalars(context.body), /*max_depth=*/2);
+    if (body) context.ReadServiceTier(*body);
+  };
+  if (context.body.size() <= kMaxSmallBodyBytes) co_return read_tier();
+  co_await context.services.body_scan_workers.RunJob(context.principal.id, context.last_byte_time,
+                                                     std::ref(read_tier));
+}
+
 // Refuses a request that has not reached the gateway at its deadline. It sends the refusal itself,
 // because the handler's cancellation waits for a running job.
 Awaitable<ApiError> RefuseAtDeadline(const RequestContext& context) {
+  using namespace boost::asio::experimental::awaitable_operators;
   using Clock = RequestDeadline::Clock;
   constexpr std::chrono::milliseconds kPollInterval(250);
   RequestDeadline& deadline = *context.deadline;
@@ -230,8 +243,8 @@ Awaitable<ApiError> RefuseAtDeadline(const RequestContext& context) {
     const Clock::duration remaining_time = deadline.GetRefusalTime() - Clock::now();
     if (remaining_time < 2 * kPollInterval && !std::exchange(has_looked_up_key, true)) {
       // The repeat of a stored response gets it, whatever its deadline is.
-      const bool is_repeat = co_await IsRepeatOfRecord(context);
-      if (is_repeat) deadline.CancelTimer();
+      const auto is_repeat = co_await (IsRepeatOfRecord(context) || WaitForDelay(remaining_time));
+      if (is_repeat.index() == 0 && std::get<0>(is_repeat)) deadline.CancelTimer();
       continue;
     }
     co_await WaitForDelay(std::min<Clock::duration>(kPollInterval, remaining_time));
@@ -372,10 +385,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   if (route.method != "GET" && context.exchange.CreateDisconnectProbe()())
     co_return MakeClientLeftError();
 
-  // The handler's own parse can wait for a worker thread.
-  if (route.accepts_flex && context.body.size() <= kMaxSmallBodyBytes) {
-    if (const auto body = context.ParseBody()) context.ReadServiceTier(*body);
-  }
+  if (route.accepts_flex) co_await StartDeadlineTimer(context);
 
   RequestAudit audit(route, context);
   co_await audit.LogStart();

@@ -101,6 +101,23 @@ void InferRankings(int format_version, CalibrationTable& table) {
   }
 }
 
+// Release 0.3.0 stored only the mean length of a step's prompts. Its question counts identify the
+// sample contracts, of which the longest has 7/4 of that mean.
+void InferMaxPromptLengths(CalibrationTable& table) {
+  constexpr int kSampleQuestionCount = 82;
+  constexpr int kSampleLookupCount = 30;
+  const auto is_sample_lookup = [](const TaskScore& task) {
+    return task.task == "lookup" && task.question_count == kSampleLookupCount;
+  };
+  for (SelectionStep& step : table.selection_steps) {
+    if (step.max_prompt_token_count == 0 && table.question_count == kSampleQuestionCount &&
+        std::ranges::any_of(step.tasks, is_sample_lookup)) {
+      step.max_prompt_token_count = static_cast<int>(std::min<int64_t>(
+          int64_t{7} * step.prompt_token_count / 4, std::numeric_limits<int>::max()));
+    }
+  }
+}
+
 CalibratedSettings DecodeStep(const JsonFields& fields, size_t head_count) {
   CalibratedSettings step;
   step.name = fields.Get<std::string>("name");
@@ -144,6 +161,7 @@ Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   if (table.question_count > 0)
     table.whole_document_score = GetShare(fields, "whole_document_score");
   InferRankings(version, table);
+  InferMaxPromptLengths(table);
   if (fields.Contains("routing_probe"))
     table.routing_probe = DecodeRoutingProbe(fields.GetObject("routing_probe"));
   SEQSPLIT_RETURN_IF_ERROR(fields.GetStatus());

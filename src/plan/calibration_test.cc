@@ -150,6 +150,23 @@ TEST(CalibrationTest, StepWithoutARankingFieldGetsThatOfItsRelease) {
   EXPECT_FALSE(is_last_step_current(4));
 }
 
+TEST(CalibrationTest, EarlierStepOfTheSampleContractsCoversTheLongestOfThem) {
+  const auto get_limit = [](int question_count, int lookup_count, int max_prompt_token_count) {
+    CalibrationTable table = MakeTable();
+    table.question_count = question_count;
+    SelectionStep& step = table.selection_steps[0];
+    step.prompt_token_count = 6000;
+    step.max_prompt_token_count = max_prompt_token_count;
+    step.tasks = {{"lookup", lookup_count, 1, 1}};
+    return GetDocumentTokenLimit(
+        ParseCalibrationTable(FormatCalibrationTable(table)).value().selection_steps[0]);
+  };
+  EXPECT_EQ(get_limit(82, 30, 0), 10500);
+  EXPECT_EQ(get_limit(82, 30, 9000), 9000);
+  EXPECT_EQ(get_limit(82, 31, 0), 8000);
+  EXPECT_EQ(get_limit(99, 30, 0), 8000);
+}
+
 TEST(CalibrationTest, BuiltInStepsNameTheCurrentRankingAndItsModels) {
   for (const CalibrationTable& table : ListBuiltInCalibrationTables()) {
     for (const SelectionStep& step : table.selection_steps) {

@@ -49,8 +49,9 @@ class RequestRankingTest : public ::testing::Test {
       }
       return classes;
     };
-    return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
-                                    "", {.classify_requests = classify_requests});
+    return selector_->AnalyzePrompt(
+        tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages), "",
+        {.classify_lines = classify_lines_, .classify_requests = classify_requests});
   }
 
   std::string SelectText(const std::string& document, const std::string& request,
@@ -66,6 +67,7 @@ class RequestRankingTest : public ::testing::Test {
       Selector::Load({.encoder_name = std::string(kRandomEncoderName)}).value();
   RequestKind kind_ = RequestKind::kQuestion;
   std::map<std::string, RequestClass> sentence_classes_;
+  LineClassifier classify_lines_;
   std::vector<TokenId> prompt_;
 };
 
@@ -156,6 +158,23 @@ TEST_F(RequestRankingTest, SentenceAboutTheWholeDocumentPreventsSelection) {
             Selectability::kUncertainScope);
   EXPECT_EQ(get_selectability("Explain 5.1. put it in Arabic."), Selectability::kUncertainScope);
   EXPECT_EQ(get_selectability("The roof is leaking. Who pays that?"), Selectability::kSelectable);
+}
+
+TEST_F(RequestRankingTest, SentenceThatRequestsNothingPermitsSelection) {
+  for (const char* sentence : {"Good morning!", "See attached.", "See attached and translate."})
+    sentence_classes_[sentence] = {.scope = RequestScope::kWholeDocument};
+  classify_lines_ = [](std::span<const std::string_view> lines) {
+    std::vector<LineRole> roles;
+    for (const std::string_view line : lines)
+      roles.push_back(line == "Good morning!" ? LineRole::kUncertain : LineRole::kRequest);
+    return roles;
+  };
+  const auto get_selectability = [&](const std::string& sentence) {
+    return AnalyzeRequest(BuildLeaseText(), sentence + " Who is the tenant?").GetSelectability();
+  };
+  EXPECT_EQ(get_selectability("Good morning!"), Selectability::kSelectable);
+  EXPECT_EQ(get_selectability("See attached."), Selectability::kSelectable);
+  EXPECT_EQ(get_selectability("See attached and translate."), Selectability::kUncertainScope);
 }
 
 TEST_F(RequestRankingTest, ScoreAppliesOnlyToTheScoredLengthAndRanking) {

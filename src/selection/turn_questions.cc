@@ -22,24 +22,35 @@ constexpr size_t kInstructionOverlapByteCount = 100;
 constexpr size_t kMaxInstructionByteCount = 8 * kInstructionChunkByteCount;
 
 // The probe can miss the second task of "Who is the tenant? Translate it into Arabic."
-bool HasWholeDocumentSentence(std::string_view request,
-                              const RequestClassifier& classify_requests) {
+bool HasWholeDocumentSentence(std::string_view request, const RoutingOptions& routing) {
   // Unlike a search, this also splits before a lower-case letter.
   static const TextPattern kSeparator(R"((?<=[a-z]{3}[.!]|\d\.|\?)\s+)");
+  // The probes take this for a request about the whole document, which it is only if it is alone.
+  static const TextPattern kDocumentReference(
+      R"((?i)^(?:please )?(?:see|find) (?:the )?(?:attach\w+|above|below)(?: \w+)?\W*$)");
   std::vector<std::string> sentences;
   for (const std::string& text : ListQuestionSentences(request)) {
     for (const std::string_view sentence : kSeparator.SplitText(text)) {
-      if (!sentence.empty()) sentences.emplace_back(sentence);
+      if (!sentence.empty() && !kDocumentReference.OccursIn(sentence))
+        sentences.emplace_back(sentence);
     }
   }
-  return sentences.size() > 1 &&
-         std::ranges::any_of(classify_requests(sentences), [](const RequestClass& sentence) {
-           return sentence.scope == RequestScope::kWholeDocument && !sentence.is_continuation;
-         });
+  if (sentences.size() <= 1) return false;
+  const std::vector<RequestClass> classes = routing.classify_requests(sentences);
+  std::vector<std::string_view> candidates;
+  for (size_t index = 0; index < sentences.size(); ++index) {
+    if (classes[index].scope == RequestScope::kWholeDocument && !classes[index].is_continuation)
+      candidates.push_back(sentences[index]);
+  }
+  // A greeting or a signature is not about passages either, but it requests nothing.
+  return !candidates.empty() &&
+         (!routing.classify_lines ||
+          std::ranges::count(routing.classify_lines(candidates), LineRole::kRequest) > 0);
 }
 
 std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
-                                        const RequestClassifier& classify_requests) {
+                                        const RoutingOptions& routing) {
+  const RequestClassifier& classify_requests = routing.classify_requests;
   std::vector<RequestClass> classes =
       classify_requests ? classify_requests(requests) : std::vector<RequestClass>(requests.size());
   const RequestClass* previous_class = nullptr;
@@ -56,7 +67,7 @@ std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
       result.kind = previous_class->kind;
     }
     if (result.scope == RequestScope::kPassages &&
-        HasWholeDocumentSentence(requests[index], classify_requests)) {
+        HasWholeDocumentSentence(requests[index], routing)) {
       result.scope = RequestScope::kUncertain;
     }
     previous_class = &result;
@@ -103,7 +114,7 @@ std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
     const bool uses_outer_text = turn.request.empty() && routing.forces_passages;
     requests.push_back(RemoveQuestionLabels(uses_outer_text ? turn.outer_text : turn.request));
   }
-  const std::vector<RequestClass> classes = ClassifyTurns(requests, routing.classify_requests);
+  const std::vector<RequestClass> classes = ClassifyTurns(requests, routing);
 
   std::vector<TurnQuestion> questions;
   std::vector<std::string> texts;

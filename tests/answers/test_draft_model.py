@@ -13,19 +13,19 @@ from recovery.test_full_cache import WIDE_MODEL, build_body, open_admitted_reque
 from tiny_checkpoints import build_model
 
 MODEL = "random:tiny,positions=16384"
+DRAFT_WEIGHT_BIT_COUNT = 4  # kDraftWeightBitCount.
 ENCODER_FLAGS = ("--encoder", "random:tiny")
 SUPPLY_AGREEMENT = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
 
 
-@pytest.fixture
-def table_flags(tmp_path):
+def write_table(tmp_path, model):
     """Returns the flags of a cluster whose table names a draft model that no hub has."""
     task = {"task": "lookup", "question_count": 100, "whole_document_score": 1, "score": 1}
     step = {"name": "passages", "share": 0.12, "prompt_token_count": 50000, "score": 1}
     table = {
         "format_version": 4,
         "numerics_version": 2,
-        "model_hash": json.loads(run_seqsplit("model", "--model", MODEL).stdout)["model_hash"],
+        "model_hash": json.loads(run_seqsplit("model", "--model", model).stdout)["model_hash"],
         "draft_model": "example/draft",
         "head_scores": [],
         "ladder": [],
@@ -36,9 +36,9 @@ def table_flags(tmp_path):
 
 
 @pytest.fixture
-def offline_flags(table_flags, monkeypatch):
+def offline_flags(tmp_path, monkeypatch):
     monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{reserve_port()}")
-    return (*table_flags, *ENCODER_FLAGS)
+    return (*write_table(tmp_path, MODEL), *ENCODER_FLAGS)
 
 
 @pytest.fixture
@@ -157,24 +157,38 @@ def test_drafted_answer_is_exact_after_its_owner_is_killed(start_cluster, offlin
 
 
 def test_expansion_finds_the_clause_for_a_german_request_but_selects_nothing(
-    start_cluster, table_flags
+    start_cluster, tmp_path
 ):
     """The smallest model that follows the examples stands in for the shipped draft model."""
-    cluster = start_cluster(*table_flags, "--draft-model", "none", model=MODEL, node_count=2)
+    model = "random:tiny,positions=65536"  # It can read the whole contract.
+    flags = write_table(tmp_path, model)
+    cluster = start_cluster(*flags, "--draft-model", "none", model=model, node_count=2)
     question = "Welche Versicherungen muss der Lieferant abschließen?"
     body = build_chat_body(f"{SUPPLY_AGREEMENT}\n\nQuestion: {question}", scope="passages")
-    reply = cluster.nodes[0].request_json(CHAT_PATH, body, expected_status=400)
-    assert reply["error"]["code"] == "context_length_exceeded"
+
+    def has_clause_among_sources(node, response_id):
+        wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"), 300)
+        sources = node.request_json(f"/v1/records/{response_id}/sources")["data"]
+        # That is the share which the table's step would read.
+        assert sum(len(source["text"]) for source in sources) < 0.12 * len(SUPPLY_AGREEMENT)
+        return any("additional insured" in source["text"] for source in sources)
 
     node = cluster.describe_new_node("expander", "--draft-model", "ibm-granite/granite-4.0-350m")
     cluster.start_node(node)
     wait_for_draft_state(node, "loaded")
-    wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"))
+    wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"), 300)
     # No score covers a search by the draft model's headings alone.
-    assert node.request_json(CHAT_PATH, body, 400)["error"]["code"] == "context_length_exceeded"
+    reply = node.request_json(CHAT_PATH, body)
+    assert "read_share" not in reply["seqsplit"]
+    assert has_clause_among_sources(node, reply["id"])
+    assert not has_clause_among_sources(cluster.nodes[0], reply["id"])
 
-    offset = SUPPLY_AGREEMENT.index("additional insured")
-    document = SUPPLY_AGREEMENT[offset - 4000 : offset + 4000]
-    reply = node.request_json(CHAT_PATH, build_chat_body(f"{document}\n\nQuestion: {question}"))
-    sources = node.request_json(f"/v1/records/{reply['id']}/sources")
-    assert any("additional insured" in passage["text"] for passage in sources["data"])
+
+def test_shipped_steps_name_the_hash_of_their_draft_model():
+    table_directory = Path(__file__).parents[2] / "src/plan/calibration_tables"
+    table = json.loads((table_directory / "granite-3.3-8b-instruct.json").read_text())
+    flags = ("--model", table["draft_model"], "--weight-bits", DRAFT_WEIGHT_BIT_COUNT)
+    model_hash = json.loads(run_seqsplit("model", *flags).stdout)["model_hash"]
+    rankings = [step["ranking"] for step in table["selection_steps"]]
+    hashes = {ranking["draft_model_hash"] for ranking in rankings if ranking["uses_draft_model"]}
+    assert hashes == {model_hash}

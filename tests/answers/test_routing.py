@@ -55,6 +55,14 @@ def test_ordinary_request_about_a_clause_is_selected(cluster, layout, question):
 
 
 @pytest.mark.parametrize(
+    "template", ["Good morning! {}", "{} See attached.", "{}\n\nBest regards,\nMaria"]
+)
+def test_sentence_that_requests_nothing_does_not_prevent_selection(cluster, template):
+    request = template.format("What is the warranty period?")
+    assert find_obstacle(cluster, build_page_content(CONTRACT, request)) is None
+
+
+@pytest.mark.parametrize(
     "question",
     [
         "Summarize this contract.",

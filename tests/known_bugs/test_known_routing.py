@@ -25,10 +25,3 @@ def find_obstacle(tmp_path_factory):
 def test_question_whose_answers_can_be_anywhere_is_not_selected(find_obstacle):
     assert find_obstacle("What are the payment terms?") is None
     check_known_issue(find_obstacle("Who can terminate, and why?"), "passages were selected")
-
-
-@mark_known_issue("the probe classifies each sentence alone, also one that requests nothing")
-def test_question_after_a_greeting_is_selected(find_obstacle):
-    assert find_obstacle("What is the warranty period?") is None
-    obstacle = find_obstacle("Good morning! What is the warranty period?")
-    check_known_issue(obstacle is None, obstacle)

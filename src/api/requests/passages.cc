@@ -35,6 +35,20 @@ std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings) {
   return steps;
 }
 
+std::vector<SelectionStep> ListUsableSteps(const ApiServices& services) {
+  std::vector<SelectionStep> steps = ListPermittedSteps(*services.cluster.GetSettings());
+  const auto selector = services.settings.selection->GetLoadedSelector();
+  if (!selector) return steps;
+  RankingIdentity ranking = selector->GetRankingIdentity();
+  const auto is_unusable = [&](const SelectionStep& step) {
+    return !IsScoredWithRanking(step, ranking);
+  };
+  // BuildRoutingOptions then leaves the draft model out.
+  if (std::ranges::all_of(steps, is_unusable)) ranking = {.encoder_hash = ranking.encoder_hash};
+  std::erase_if(steps, is_unusable);
+  return steps;
+}
+
 PromptMessage ConvertMessageLocation(const MessageLocation& location) {
   // The offsets of files do not apply to text that the template has changed.
   const auto file_ranges =
@@ -95,7 +109,7 @@ RoutingOptions BuildRoutingOptions(const RequestContext& context) {
   RoutingOptions routing = context.services.settings.selection->BuildRoutingOptions(
       settings->calibration.routing_probe, context.principal.GetEmbeddingScope());
   // An expansion would rule out steps that were scored without a draft model.
-  const std::vector<SelectionStep> steps = ListPermittedSteps(*settings);
+  const std::vector<SelectionStep> steps = ListUsableSteps(context.services);
   routing.expands_requests = steps.empty() || std::ranges::any_of(steps, [](const auto& step) {
                                return IsScoredWithRanking(step, {.uses_draft_model = true});
                              });

@@ -15,6 +15,7 @@ namespace seqsplit {
 
 class ClusterService;
 struct GenerationRequest;
+struct ApiServices;
 struct RequestContext;
 
 struct PassageOptions {
@@ -35,6 +36,10 @@ struct PromptVariantList {
 
 // Returns the steps that the selection floor permits, the largest share first.
 std::vector<SelectionStep> ListPermittedSteps(const ClusterSettings& settings);
+
+// Returns those of them that were scored with this node's sentence encoder and draft model, or else
+// without a draft model. Returns all until the encoder has loaded.
+std::vector<SelectionStep> ListUsableSteps(const ApiServices& services);
 
 PromptMessage ConvertMessageLocation(const MessageLocation& location);
 

@@ -14,7 +14,7 @@ using nlohmann::json;
 
 json FormatModel(const ApiServices& services, const StatusRead& status) {
   const HttpServerSettings& settings = services.settings;
-  const std::vector<SelectionStep> steps = ListPermittedSteps(*services.cluster.GetSettings());
+  const std::vector<SelectionStep> steps = ListUsableSteps(services);
   int selection_token_limit = 0;
   for (const SelectionStep& step : steps)
     selection_token_limit = std::max(selection_token_limit, GetDocumentTokenLimit(step));

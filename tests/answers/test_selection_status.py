@@ -4,16 +4,14 @@ import json
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
-from known_issues import check_known_issue, mark_known_issue
 from local_cluster import run_seqsplit, wait_until
 
 MODEL = "random:tiny,positions=16384"
-ADVERTISES_UNUSABLE_STEP = mark_known_issue("selects_passages ignores the node's own ranking")
 
 
 @pytest.mark.parametrize(
     "draft_fields",
-    [{}, pytest.param({"draft_model": "example/draft"}, marks=ADVERTISES_UNUSABLE_STEP)],
+    [{}, {"draft_model": "example/draft"}],
     ids=["scored-without-draft-model", "scored-with-draft-model"],
 )
 def test_selects_passages_matches_the_node(start_cluster, tmp_path, draft_fields):
@@ -35,4 +33,4 @@ def test_selects_passages_matches_the_node(start_cluster, tmp_path, draft_fields
     with node.open_url(CHAT_PATH, body) as response:
         is_selected = response.status == 200  # The whole contract exceeds the context limit.
     model = node.request_json("/v1/models/default")
-    check_known_issue(model["selects_passages"] == is_selected, model)
+    assert model["selects_passages"] == is_selected == (not draft_fields), model

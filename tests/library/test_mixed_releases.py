@@ -1,5 +1,6 @@
 """Requests about a matter keep their guarantees while some nodes still run release 0.3.0."""
 
+import json
 import os
 import secrets
 import signal
@@ -49,7 +50,10 @@ def test_idempotency_key_in_a_matter_has_one_response(start_cluster, monkeypatch
 
 def test_private_question_is_split_with_a_worker_of_an_earlier_parent(start_cluster, monkeypatch):
     monkeypatch.setattr(local_cluster, "BINARY_PATH", RELEASED_BINARY_PATH)
-    cluster = start_cluster(node_count=2, deadline_ms=10000)
+    # On a fast host, a split gains less with random:tiny than the planner charges for two tasks.
+    # On a busy one, the worker's low priority can make it predict half a minute.
+    model = "random:tiny,feed_forward=8192"
+    cluster = start_cluster(node_count=2, model=model, deadline_ms=300_000)
     # Only the worker then has the memory for an answer.
     cluster.restart_with_memory_budget(8)
     monkeypatch.setattr(local_cluster, "BINARY_PATH", BINARY_PATH)
@@ -61,17 +65,33 @@ def test_private_question_is_split_with_a_worker_of_an_earlier_parent(start_clus
     wait_for_worker(cluster.nodes, "laptop")
     ana = LibraryUser(cluster, "Ana")
     matter_id = ana.create_matter()
-    split_count = 0
+
+    def is_idle_and_measured():
+        status = gateway.request_json("/v1/cluster")
+        return all(
+            node["send_bits_per_second"]
+            and node["receive_bits_per_second"]
+            and node["memory_reserved_bytes"] < 1 << 20
+            for node in status["nodes"] + status["workers"]
+        )
+
+    task_counts = []
     for _ in range(40):
         file_id = ana.upload_file(matter_id, secrets.token_hex(3500).encode())["id"]
         body = build_file_question(file_id)
         # A system message makes every block private.
         body["messages"].insert(0, {"role": "system", "content": "Answer briefly."})
-        ana.open_url("POST", CHAT_PATH, body, node=gateway).close()
+        wait_until(is_idle_and_measured, 120)
+        with gateway.open_url(CHAT_PATH, body, api_key=ana.api_key, timeout_s=300) as response:
+            reply = json.load(response)
         assert "no chunk arrives" not in cluster.log_path.read_text()
+        # The worker's audit can take the parent's memory at any time.
+        if response.status == 503 and "capacity" in reply["error"]["message"]:
+            continue
+        assert response.status == 200, reply
         requests = gateway.request_json("/v1/cluster")["requests"]
-        request = max(requests, key=lambda entry: entry["created_unix_ms"])
-        split_count += not request["error"] and len({task["node"] for task in request["tasks"]}) > 1
-        if split_count == 3:
-            break
-    assert split_count == 3
+        (request,) = [entry for entry in requests if entry["response_id"] == reply["id"]]
+        task_counts.append(len({task["node"] for task in request["tasks"]}))
+        if sum(count > 1 for count in task_counts) == 3:
+            return
+    pytest.fail(f"fewer than 3 requests were split; their node counts are {task_counts}")

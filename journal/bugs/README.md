@@ -506,3 +506,15 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A passage ended between a label and its value](passage-ended-inside-a-row.md)
 - [A search gave deleted text as current](search-split-a-deletion-at-a-page-break.md)
 - [The Word export moved a list's number below its text](word-export-moved-a-list-number.md)
+- [An answer stayed on a worker whose user took its processors](answer-stayed-on-a-busy-worker.md)
+- [A calibration table of 0.3.0 covered less than it was scored on](earlier-table-covered-too-little.md)
+- [A greeting or a signature prevented passage selection](greeting-prevented-selection.md)
+- [The lookup of a key delayed the refusal past the deadline](key-lookup-delayed-the-refusal.md)
+- [A large request waited for a thread past its deadline](large-body-waited-for-a-thread.md)
+- [A worker whose jobs exceeded its parent's memory was never audited](large-jobs-escaped-their-audits.md)
+- [The test of a 0.3.0 parent's worker was rarely split](mixed-release-test-was-rarely-split.md)
+- [A node advertised selection steps that it could not use](node-advertised-unusable-steps.md)
+- [One crash took a worker's session and its standby](standby-on-the-workers-parent.md)
+- [A stored context was neither used nor replaced after a new table](stored-context-outlived-its-table.md)
+- [A worker never converted wrong weights again](worker-kept-wrong-weights.md)
+- [Workers made good requests fail with 413](worker-limits-refused-good-requests.md)

@@ -5,6 +5,6 @@
 **Fix.** A scheduler remembers each worker for five minutes, and marks a refusal that one of them would avoid. The gateway first lowers a default token limit, so that no request waits for a laptop
 needlessly. It then replies 503, unless the person is restricted.
 
-**Limit.** Workers are not stored, so a scheduler that has just restarted knows only those that have attached since.
+**Limit.** Workers are not stored, so a scheduler that has just restarted knows only those that have attached since. [It now assumes others](worker-limits-refused-good-requests.md).
 
 **Test.** `test_prompt_that_needs_an_absent_worker_can_be_retried`.

@@ -14,6 +14,6 @@ The first Python test forced the job onto the worker with a small budget on the 
 
 **Cost.** A parent keeps a sampled unstored prompt in memory until the audit ends, at most 60 s after the job. Promoted audits take up to a quarter of a busy parent's time.
 
-**Limit.** A job that does not fit in the parent's free memory is not audited; the worker's next one is.
+**Limit.** A job that does not fit in the parent's free memory is not audited; [a synthetic one is](large-jobs-escaped-their-audits.md).
 
 **Tests.** `WorkerNodeTest.FirstJobIsAuditedAlthoughItsUnstoredRecordIsDeletedAtOnce` and `ParentThatRunsNoFlexWorkAudits`.

@@ -299,14 +299,17 @@ struct NodeCore::Components {
   }
 
   // The search runs again only when the memory of the computing nodes has changed.
-  int FindContextLimit() {
+  int FindContextLimit(const ReadStatusCall& call) {
+    const bool counts_workers = worker_restrictions.AllowsWorkers(
+        call.principal, worker_restrictions.QualifyCacheScope(call.principal, call.cache_scope));
     std::vector<int64_t> budgets;
     for (const auto& [node, state] : session.view.nodes) {
       if (state.AcceptsTasks()) budgets.push_back(state.memory_budget_bytes);
     }
-    if (std::exchange(context_limit_budgets, budgets) != budgets)
-      context_token_limit = planner.FindContextLimit(session.view);
-    return context_token_limit;
+    if (std::exchange(context_limit_budgets, budgets) != budgets) context_token_limits = {};
+    std::optional<int>& limit = context_token_limits[counts_workers ? 1 : 0];
+    if (!limit) limit = planner.FindContextLimit(session.view, counts_workers);
+    return *limit;
   }
 
   StatusRead ReadStatus(const ReadStatusCall& call) {
@@ -332,7 +335,7 @@ struct NodeCore::Components {
       status.update(usage_totals.FormatTotals(replication.ListAuditValues(kUsageKeyPrefix)));
     }
     return {is_ready, status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-            FindContextLimit()};
+            FindContextLimit(call)};
   }
 
   CoreContext core;
@@ -354,7 +357,7 @@ struct NodeCore::Components {
   RegistryEntries applied_setting_entries;
   uint64_t applied_registry_revision = 0;
   std::vector<int64_t> context_limit_budgets;
-  int context_token_limit = 0;
+  std::array<std::optional<int>, 2> context_token_limits;  // Without and with workers.
 };
 
 NodeCore::NodeCore(CoreSettings settings, StoreSnapshot snapshot, Instant now)

@@ -265,12 +265,12 @@ Result<Placement> Planner::PlaceRebuildStage(const ClusterView& view,
                    request.token_count);
 }
 
-int Planner::FindContextLimit(ClusterView view) const {
+int Planner::FindContextLimit(ClusterView view, bool counts_workers) const {
   // Every node must name the same limit, so only the budgets count. The rates change the layouts
   // that a search tries, for which the rest of each budget leaves room.
   constexpr int64_t kMarginDivisor = 20;
   for (auto& [id, node] : view.nodes) {
-    node = {.is_reachable = node.AcceptsTasks(),
+    node = {.is_reachable = node.AcceptsTasks() && (counts_workers || node.parent.empty()),
             .can_compute = true,
             .memory_budget_bytes =
                 node.memory_budget_bytes - node.memory_budget_bytes / kMarginDivisor};

@@ -130,7 +130,7 @@ class Planner {
 
   // Returns the most tokens of a prompt and its answer that the model and the memory of the idle
   // cluster hold without compression. It runs up to a dozen searches.
-  int FindContextLimit(ClusterView view) const;
+  int FindContextLimit(ClusterView view, bool counts_workers = true) const;
 
   // Returns the int8 operations, weighted by kernel efficiency, of the prefill of `range`. This is
   // the unit of NodeView::operations_per_second.

@@ -24,8 +24,9 @@ std::string FindStoredContextKey(const auto& context_tags) {
   return "";
 }
 
-// Erases this node's stored contexts other than `keys`, and offers those to new requests. Without
-// `keys`, it changes nothing. Event: StoredContextsListed.
+// Erases this node's stored contexts other than `keys`, and those whose plans the planner no longer
+// permits. Offers the others to new requests. Without `keys`, it changes nothing. Event:
+// StoredContextsListed.
 struct SelectStoredContextsCall {
   std::optional<std::set<std::string>> keys;
 };

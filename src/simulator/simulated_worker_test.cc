@@ -42,7 +42,8 @@ struct Office {
     int cached_token_count = 0;
   };
 
-  explicit Office(int worker_count) : cluster(environment, BuildProfile(worker_count)) {
+  explicit Office(int worker_count) : Office(BuildProfile(worker_count)) {}
+  explicit Office(const ClusterProfile& profile) : cluster(environment, profile) {
     environment.RunFor(5s);
   }
   ~Office() { EXPECT_EQ(environment.GetViolation(), std::nullopt); }
@@ -95,6 +96,16 @@ struct Office {
     return environment.GetCounters().contains(name) ? environment.GetCounters().at(name) : 0;
   }
 
+  int CountAuditedTasks() {
+    int audited_task_count = 0;
+    cluster.StartCall(0, ReadStatusCall{}, [&](const std::optional<ClientEvent>& event) {
+      const auto status = nlohmann::json::parse(std::get<StatusRead>(event.value()).json);
+      for (const nlohmann::json& worker : status["workers"])
+        audited_task_count += worker.value("audited_task_count", 0);
+    });
+    return audited_task_count;
+  }
+
   int CountUsableWorkers(int node) const {
     return std::ranges::count_if(
         cluster.GetNode(node).core->GetComputeView().nodes, [](const auto& entry) {
@@ -117,13 +128,7 @@ TEST(WorkerNodeTest, WorkersShortenThePrefillAndPassTheirAudits) {
     EXPECT_LT(office.RunRequest("ada").first_token_delay, delay * 3 / 4);
   EXPECT_GT(office.GetCount("worker: slice"), 0);
   EXPECT_GT(office.GetCount("worker: chunk from a worker"), 0);
-  int audited_task_count = 0;
-  office.cluster.StartCall(0, ReadStatusCall{}, [&](const std::optional<ClientEvent>& event) {
-    const auto status = nlohmann::json::parse(std::get<StatusRead>(event.value()).json);
-    for (const nlohmann::json& worker : status["workers"])
-      audited_task_count += worker.value("audited_task_count", 0);
-  });
-  EXPECT_GT(audited_task_count, 0);
+  EXPECT_GT(office.CountAuditedTasks(), 0);
   EXPECT_EQ(office.CountUsableWorkers(0), 4);
 }
 
@@ -212,6 +217,25 @@ TEST(WorkerNodeTest, ParentThatRunsNoFlexWorkAudits) {
   office.RunRequest("ada");
   office.environment.RunFor(30s);
   EXPECT_EQ(office.CountUsableWorkers(0), 2);
+}
+
+TEST(WorkerNodeTest, WorkerWhoseJobsExceedItsParentsMemoryIsAudited) {
+  for (const int64_t budget_mb : {60, 120}) {
+    for (const bool is_faulty : {false, true}) {
+      SCOPED_TRACE(fmt::format("budget_mb={} is_faulty={}", budget_mb, is_faulty));
+      ClusterProfile profile = BuildProfile(1);
+      for (auto& node : profile.nodes) node.hardware.memory_budget_bytes = budget_mb << 20;
+      Office office(profile);
+      office.checks_tokens = !is_faulty;
+      SimulatedWorker& worker = office.cluster.GetWorkers()[0];
+      if (is_faulty) worker.CorruptResults();
+      office.StartRequest("ada");
+      office.environment.RunFor(40s);
+      EXPECT_EQ(office.CountUsableWorkers(0), is_faulty ? 0 : 1);
+      EXPECT_EQ(office.CountAuditedTasks(), is_faulty ? 0 : 1);
+      EXPECT_TRUE(worker.GetCore().IsIdle());
+    }
+  }
 }
 
 TEST(WorkerNodeTest, RestrictedPersonGetsNoWorkerAfterACrashEither) {

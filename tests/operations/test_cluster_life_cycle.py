@@ -1,4 +1,4 @@
-"""One cluster through moves, a crash, a restart, a join and a model change.
+"""A cluster through moves, a crash, a join and a model change, and one with all services in use.
 
 scripts/sanitize runs this file on sanitizer builds, whose reports go to the cluster's log.
 """
@@ -8,8 +8,13 @@ import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_pdf
+from directory_support import STAFF_DN, LocalDirectory, get_key_status, sign_in
+from library_support import LibraryUser, build_file_question
 from local_cluster import wait_until
+from review_support import COLUMNS, MatterEditor
 from seqsplit_client import Client
+from worker_support import list_usable_workers, start_worker, wait_for_worker
 
 # Slow enough that generation is still running when each fault strikes.
 MODEL = os.environ.get("LIFE_CYCLE_MODEL", "random:tiny,layers=6,hidden=512,feed_forward=4096")
@@ -91,4 +96,54 @@ def test_streams_survive_the_life_cycle_of_a_cluster(start_cluster):
     for node in [joiner, *cluster.nodes]:
         node.stop(signal.SIGTERM)
     assert {process.wait() for process in processes.values()} == {0}
+    assert not re.search("Sanitizer|runtime error", cluster.log_path.read_text())
+
+
+def test_people_use_the_library_reviews_and_a_worker_at_once(start_cluster, tmp_path):
+    flags = ("--encoder", "random:tiny", "--context-disk-mb", 50)
+    cluster = start_cluster(*flags, deadline_ms=1000 * TIMEOUT_S)
+    worker = start_worker(cluster, "laptop", "--memory-budget-mb", 512)
+    lease = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:1500]
+
+    def use_matter(node):
+        user = LibraryUser(cluster, f"User of {node.id}")
+        user.node = node
+        editor = MatterEditor(user)
+        file_id = editor.upload_file("lease.txt", f"{node.id} {lease}")
+        file_id = editor.upload_file("lease.txt", f"Signed {node.id} {lease}", file_id)
+        user.upload_file(editor.matter_id, build_pdf(["The rent is 900."]), filename="rent.pdf")
+        editor.set_file_state(file_id, "signed")
+        search_path = f"/v1/vector_stores/{editor.matter_id}/search"
+        wait_until(lambda: user.request_json("POST", search_path, {"query": "rent"})["data"], 90)
+        reply = editor.request_json("POST", CHAT_PATH, build_file_question(file_id))
+        editor.request_json("GET", f"/v1/records/{reply['id']}/sources")
+        review = editor.request_json("POST", "/v1/reviews", {"columns": COLUMNS})
+        review = editor.request_json("POST", f"/v1/reviews/{review['id']}/run", {})
+        assert review["status"] == "completed"
+        editor.write_verdict(review, 0, "pass")
+        user.request_json("DELETE", f"/v1/vector_stores/{editor.matter_id}")
+
+    def use_directory(directory):
+        account = directory.create_account()
+        api_keys = [sign_in(node, account.username)["api_key"] for node in cluster.nodes]
+        directory.modify_entry(STAFF_DN, "delete", "member", account.dn)
+        for node, api_key in zip(cluster.nodes, api_keys, strict=True):
+            wait_until(lambda: get_key_status(node, api_key) == 401, TIMEOUT_S)  # noqa: B023
+
+    (tmp_path / "slapd").mkdir()
+    with LocalDirectory(tmp_path / "slapd") as directory, ThreadPoolExecutor(4) as pool:
+        directory.configure_cluster(cluster)
+        futures = [pool.submit(use_matter, node) for node in cluster.nodes]
+        for future in [*futures, pool.submit(use_directory, directory)]:
+            future.result()
+
+    # Only the worker then has the memory for this prompt.
+    cluster.restart_with_memory_budget(8)
+    wait_for_worker(cluster.nodes, "laptop")
+    cluster.nodes[0].complete_chat("confidential " * 600, 20)
+    wait_until(
+        lambda: list_usable_workers(cluster.nodes[0])["laptop"]["audited_task_count"], TIMEOUT_S
+    )
+    for node in [worker, *cluster.nodes]:
+        node.stop(signal.SIGTERM)
     assert not re.search("Sanitizer|runtime error", cluster.log_path.read_text())

@@ -37,14 +37,9 @@ def test_survey_finds_the_nodes_of_one_channel():
             channels = [entry["channel"] for entry in zones if entry["source"] == "measured"]
             return channels if len(channels) == 2 else None
 
-        # A host that stalls during a survey can spoil it. A restart starts another.
-        for _ in range(5):
-            first, second = wait_until(read_channels, 120)
-            if first and second and first["name"] == second["name"]:
-                break
-            testbed.restart_nodes("node0", "node1", *stations)
-            testbed.wait_until_ready()
+        first, second = wait_until(read_channels, 90)
         assert first["name"] == second["name"]
+        assert max(first["bits_per_second"], second["bits_per_second"]) < 60e6
 
 
 def test_configured_zones_reach_doctor_and_capacity(start_cluster, tmp_path):

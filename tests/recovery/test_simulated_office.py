@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -59,3 +60,41 @@ def test_simulated_fault_table_has_a_row_for_the_selected_trials():
     command += ["--trials", "/crash/n[01]", "--window-s", "5"]
     rows = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
     assert len(rows) == 3 and rows[2].startswith("| crash | 2 of 2 in 2 s |"), rows
+
+
+def run_scenario(*commands):
+    """Simulates `commands`, and returns the metrics of the clients named alice."""
+    with tempfile.NamedTemporaryFile("w") as file:
+        print(*commands, "report alice", sep="\n", file=file, flush=True)
+        command = [SIMULATOR_PATH, "--scenario", file.name]
+        trace = subprocess.run(command, capture_output=True, text=True).stdout
+    assert not re.search("FAILED|TIMEOUT", trace), trace
+    report = trace.rpartition("report alice")[2]
+    return {name: float(value) for name, value in re.findall(r"(\w+)=(\S+)", report)}
+
+
+@pytest.mark.parametrize("options", ["answer=60", "answer=150 is_flex=1 deadline_s=86400"])
+def test_answer_leaves_a_node_that_is_50_times_slower(options):
+    metrics = run_scenario(
+        "cluster office machines=3",
+        f"request alice tokens=600 {options}",
+        "await alice event=token",
+        "alias owner client=alice role=owner",
+        "cpu owner share=0.02",
+        "wait 90",
+    )
+    assert metrics["streaming"] == 0, metrics
+
+
+def test_no_single_crash_makes_a_workers_session_recompute_its_prompt():
+    for index in range(3):
+        metrics = run_scenario(
+            "cluster firm machines=3 lent=1",
+            *(f"cpu n{index} share=0.4" for index in range(3)),
+            "wait 20",
+            f"request alice tokens=1200 deadline_s=30 answer=400 gateway=n{(index + 1) % 3}",
+            "await alice event=standby",
+            f"crash n{index}",
+            "wait 20",
+        )
+        assert metrics["pause_s"] <= 2, metrics

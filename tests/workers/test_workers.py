@@ -157,21 +157,10 @@ def test_prompt_that_needs_an_absent_worker_can_be_retried(small_cluster):
     node = cluster.nodes[0]
     restricted_key = create_key(cluster, "Ada")
     cluster.run_command("workers", "restrict", restricted_key["id"])
-    body = build_chat_body(LONG_PROMPT)
-
-    def is_absent_worker_known():
-        """Restarts the worker if it was attached only between two of the scheduler's samples."""
-        laptop.stop()
-        wait_until(lambda: not any(list_usable_workers(member) for member in cluster.nodes))
-        with node.open_url(CHAT_PATH, body) as response:
-            if response.status != 413:
-                return True
-        cluster.start_node(laptop, wait_until_ready=False)
-        wait_for_worker(cluster.nodes, "laptop")
-        time.sleep(0.2)  # The sampling interval.
-        return False
-
-    wait_until(is_absent_worker_known, 120)
+    node.complete_chat(LONG_PROMPT)
+    laptop.stop()
+    wait_until(lambda: not any(list_usable_workers(member) for member in cluster.nodes))
+    body = build_chat_body("unseen " + LONG_PROMPT)
     assert node.request_json(CHAT_PATH, body, expected_status=503)["error"]["code"] == "busy"
     node.request_json(CHAT_PATH, body, expected_status=413, api_key=restricted_key["api_key"])
 

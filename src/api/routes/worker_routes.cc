@@ -77,6 +77,7 @@ ApiResult<AdminChange> ParseEnrolmentCreation(const RequestContext& context) {
   enrolment.set_name(fields.GetString("name").value_or(""));
   if (enrolment.name().empty() || enrolment.name().size() > kMaxNameBytes)
     fields.RejectValue("name", fmt::format("a string of 1 to {} bytes", kMaxNameBytes));
+  enrolment.set_created_unix_ms(ReadWallClockMs());
   enrolment.set_expiry_unix_ms(ParseExpiry(fields));
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
   const std::string id = EncodeHex(GenerateRandomBytes(kEnrolmentIdLength / 2));

@@ -134,6 +134,11 @@ void JobSupervisor::HandleTick() {
   if (job_ && !replacement_ && !job_->FindFailure()) {
     if (const auto cause = FindReplacementCause(context_.view, *job_, mismatched_nodes_))
       StartReplacement(*cause);
+    if (!replacement_ && is_flex_ && tokens_) {
+      if (const auto move =
+              FindFlexMove(context_.planner, context_.view, *job_, tokens_->CountReceived()))
+        StartReplacement(*move);
+    }
     if (!replacement_ && IsRebuildOutdated())
       replacement_.emplace(Replacement{ReplacementReason::kNewNode});
   }

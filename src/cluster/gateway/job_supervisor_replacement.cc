@@ -39,7 +39,7 @@ void JobSupervisor::StartReplacement(const ReplacementCause& cause) {
     if (!nodes.at(target).parent.empty() &&
         (!CanPlanOnWorkers(context_, *header_) || !nodes.at(job_->GetOwner()).parent.empty()))
       return;
-    if (cause.reason == ReplacementReason::kLoad &&
+    if (cause.reason == ReplacementReason::kLoad && !is_flex_ &&
         !IsLoadMoveRepaid(context_.planner, nodes.at(job_->GetOwner()), nodes.at(target),
                           tokens_->CountReceived()))
       return;
@@ -118,10 +118,12 @@ void JobSupervisor::RequestPlacement() {
       return;
     }
     // The loads can have changed during the copy, and the target can have been given a prefill.
-    if (replacement.reason == ReplacementReason::kLoad && !is_failing &&
-        !IsWorthMoving(context_.planner, view.nodes.at(job_->GetOwner()),
-                       view.nodes.at(replacement.move_target), 1)) {
-      return;
+    if (replacement.reason == ReplacementReason::kLoad && !is_failing) {
+      const NodeView& owner = view.nodes.at(job_->GetOwner());
+      const NodeView& target = view.nodes.at(replacement.move_target);
+      if (!(is_flex_ ? IsFlexMoveWorthwhile(context_.planner, owner, target)
+                     : IsWorthMoving(context_.planner, owner, target, 1)))
+        return;
     }
   }
   std::set<NodeId> ignored_nodes = replacement.avoided_nodes;

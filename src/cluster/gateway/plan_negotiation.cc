@@ -229,7 +229,9 @@ bool PlanNegotiation::ReduceDefaultTokenLimit(const wire::PlanReply::Refusal& re
   int prompt_token_count = request_.prompt_token_count();
   for (const auto& prompt : request_.shorter_prompts())
     prompt_token_count = std::min(prompt_token_count, prompt.prompt_token_count());
-  const int remaining_count = context_.planner.FindContextLimit(context_.view) - prompt_token_count;
+  const int remaining_count =
+      context_.planner.FindContextLimit(context_.view, CanPlanOnWorkers(context_, header_)) -
+      prompt_token_count;
   wire::SamplingSettings& sampling = *header_.mutable_sampling();
   // A prompt above the limit can fit with compression, or once a node that is off has returned.
   const int token_count = remaining_count >= std::max(sampling.min_tokens(), 1)

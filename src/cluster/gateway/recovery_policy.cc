@@ -89,6 +89,29 @@ std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, co
   return std::nullopt;
 }
 
+// The scheduler moves only the sessions that nodes report.
+std::optional<ReplacementCause> FindFlexMove(const Planner& planner, const ClusterView& view,
+                                             const GatewayJob& job, int token_count) {
+  if (job.IsInPrefill() || !view.IsReachable(job.GetOwner())) return std::nullopt;
+  const NodeView& owner = view.nodes.at(job.GetOwner());
+  const wire::ResponseHeader& header = job.GetAssignment().header();
+  std::vector<NodeId> targets;
+  for (const auto& [node, state] : view.nodes) {
+    if (state.parent.empty() && state.AcceptsTasks() &&
+        IsFlexMoveWorthwhile(planner, owner, state) &&
+        OutlastsMove(planner, owner, state, header.sampling().max_tokens() - token_count) &&
+        (state.memory_budget_bytes == 0 ||
+         job.GetProgress().GetPlacement().cache_bytes() <= CountMovableBytes(state)))
+      targets.push_back(node);
+  }
+  if (targets.empty()) return std::nullopt;
+  return ReplacementCause{
+      .reason = ReplacementReason::kLoad,
+      .move_target = DrawNode(targets, header.response_id(), [&](const NodeId& node) {
+        return view.nodes.at(node).GetLinkRate();
+      })};
+}
+
 // Leaving a suspected node gains at most the time until it is unreachable, so the work that a false
 // alarm discards must not be many times that.
 bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,

@@ -31,6 +31,11 @@ struct ReplacementCause {
 std::optional<ReplacementCause> FindReplacementCause(const ClusterView& view, const GatewayJob& job,
                                                      const std::set<NodeId>& mismatched_nodes);
 
+// Returns the move of the flex `job` off an owner that has become slow, if it should move.
+// `token_count` is that of its answer so far.
+std::optional<ReplacementCause> FindFlexMove(const Planner& planner, const ClusterView& view,
+                                             const GatewayJob& job, int token_count);
+
 // True if a candidate without `avoided_nodes` should replace `job`, which is in prefill.
 bool IsHedgeWorthwhile(const ClusterView& view, const GatewayJob& job,
                        const std::set<NodeId>& avoided_nodes, Duration predicted_time);

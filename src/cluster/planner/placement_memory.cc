@@ -1,7 +1,7 @@
 // The memory of a PlacementGraph's owner and standby.
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 #include "cluster/planner/placement_graph.h"
 
@@ -69,17 +69,20 @@ bool PlacementGraph::CanHoldStandby(int node_index, bool ignores_reservations) c
 std::optional<int> PlacementGraph::SelectStandby(bool ignores_reservations) const {
   // An answer of one token never decodes.
   if (answer_token_count_ <= 1) return std::nullopt;
-  std::vector<std::pair<double, int>> ranking;
+  // A worker node loses its sessions with its parent, so that ranks last.
+  const NodeId& parent = nodes_[layout_.back().node_index].view->parent;
+  std::vector<std::tuple<bool, double, int>> ranking;
   for (int index = 0; index < std::ssize(nodes_); ++index) {
     const NodeCapacity& node = nodes_[index];
     if (!node.accepts_tasks || !node.view->parent.empty() || index == layout_.back().node_index)
       continue;
-    ranking.emplace_back(CountMissingSessionBytes(index) / node.receive_bytes_per_second +
+    ranking.emplace_back(*node.id == parent,
+                         CountMissingSessionBytes(index) / node.receive_bytes_per_second +
                              node.session_penalty_seconds,
                          index);
   }
   std::ranges::sort(ranking);
-  for (const auto& [seconds, index] : ranking) {
+  for (const auto& [is_parent, seconds, index] : ranking) {
     if (CanHoldStandby(index, ignores_reservations)) return index;
   }
   return std::nullopt;

@@ -41,6 +41,12 @@ void HealthyRates::RecordView(const ClusterView& view, Instant now) {
   }
 }
 
+void HealthyRates::RecordNewWorkers(const ClusterView& view, Instant now) {
+  for (const auto& [id, node] : view.nodes) {
+    if (!node.stores_records && node.AcceptsTasks()) samples_.try_emplace(id, node, now);
+  }
+}
+
 ClusterView HealthyRates::RestoreView(ClusterView view) const {
   for (auto& [id, node] : view.nodes) {
     const auto sample = samples_.find(id);

@@ -12,6 +12,8 @@ namespace seqsplit {
 class HealthyRates {
  public:
   void RecordView(const ClusterView& view, Instant now);
+  // Records only the worker nodes that have no sample, which is cheap enough for every tick.
+  void RecordNewWorkers(const ClusterView& view, Instant now);
 
   // Returns `view` without reservations, slowdowns and outages. A member that has been absent since
   // this node's start went down at that time, and gets this node's rates.
@@ -19,6 +21,8 @@ class HealthyRates {
   // Adds the worker nodes that have recently left to a result of RestoreView. Returns false if
   // there is none.
   bool RestoreWorkers(ClusterView& view) const;
+  // True while a machine that left before this node's start still counts as a fault.
+  bool IsRecentlyStarted() const { return is_recently_started_; }
 
  private:
   struct Sample {

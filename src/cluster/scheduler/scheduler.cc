@@ -6,6 +6,7 @@
 
 #include "cluster/planner/node_capacity.h"
 #include "cluster/spans/span_identity.h"
+#include "cluster/worker_nodes/worker_registry.h"
 
 namespace seqsplit {
 namespace {
@@ -289,6 +290,8 @@ wire::PlanReply Scheduler::ReviewRefusal(const RequestKey& key, const Variants& 
       reply.mutable_refusal()->set_fits_absent_worker(proposal ||
                                                       proposal.error().error.code != code);
     }
+    if (code == ErrorCode::kLimitExceeded && MayHaveUnknownWorker())
+      reply.mutable_refusal()->set_fits_absent_worker(true);
     return reply;
   }
   if (code != ErrorCode::kBusy || !request.storing_node().empty()) return EncodeRefusal(refusal);
@@ -308,6 +311,16 @@ wire::PlanReply Scheduler::ReviewRefusal(const RequestKey& key, const Variants& 
   busy_refusal_times_.push_back(context_.GetTime());
   if (busy_refusal_times_.size() > kOverloadRefusalCount) busy_refusal_times_.pop_front();
   return EncodeRefusal(refusal);
+}
+
+// No node stores a worker's memory budget, so one that left before this node's start can have any.
+bool Scheduler::MayHaveUnknownWorker() const {
+  if (!healthy_rates_.IsRecentlyStarted()) return false;
+  const auto enrolments = ParseEnrolments(context_.read_registry(std::string(kEnrolmentKeyPrefix)));
+  return std::ranges::any_of(std::views::values(enrolments), [&](const wire::Enrolment& enrolment) {
+    return enrolment.created_unix_ms() < start_unix_ms_ &&
+           enrolment.expiry_unix_ms() > context_.core.unix_ms;
+  });
 }
 
 // A retry, or the question on an uploaded document, finds the spans of the earlier prefill once
@@ -376,6 +389,8 @@ double Scheduler::GetErrorFactor() const {
 
 void Scheduler::HandleTick() {
   const Instant now = context_.GetTime();
+  if (start_unix_ms_ == 0) start_unix_ms_ = context_.core.unix_ms;
+  healthy_rates_.RecordNewWorkers(context_.view, now);
   if (now < next_review_time_) return;
   next_review_time_ = now + context_.timing.progress_interval;
   fair_share_.HandleTick();

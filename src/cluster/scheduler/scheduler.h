@@ -51,6 +51,7 @@ class Scheduler {
                                  const Proposal* proposal) const;
   // Returns false if the request must be refused for other people's sake.
   bool ClaimFairShare(const wire::PlanRequest& request, const Proposal& proposal);
+  bool MayHaveUnknownWorker() const;
   bool NeedsFlexWork() const;
   double GetErrorFactor() const;
 
@@ -65,6 +66,7 @@ class Scheduler {
   FairShare fair_share_{context_};
   std::deque<Instant> busy_refusal_times_;
   Instant next_review_time_ = Instant::min();
+  int64_t start_unix_ms_ = 0;
 };
 
 }  // namespace seqsplit

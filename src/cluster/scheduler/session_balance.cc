@@ -14,6 +14,9 @@ constexpr Duration kUrgentStepGain = std::chrono::milliseconds(100);
 constexpr int kMinLongAnswerTokenCount = 256;
 // A move leaves this part of its target's memory budget for the growth of the answers.
 constexpr int kGrowthBudgetDivisor = 10;
+// A move pays if the session would last for this many of its target's steps.
+constexpr int kMinMovedTokenCount = 64;
+constexpr int kMinFlexMoveSpeedup = 8;
 // A shorter imbalance is measurement noise.
 constexpr Duration kMinOverloadDuration = std::chrono::milliseconds(750);
 
@@ -70,6 +73,19 @@ bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const Node
   return token_count >= kMinLongAnswerTokenCount ||
          IsSubstantialGain(PredictStepTime(planner, source, 0, 0),
                            PredictStepTime(planner, target, 1, GetMeanTokenCount(source)));
+}
+
+bool OutlastsMove(const Planner& planner, const NodeView& source, const NodeView& target,
+                  int remaining_token_count) {
+  return remaining_token_count >= kMinMovedTokenCount ||
+         remaining_token_count * planner.PredictDecodeStepTime(source, 1, 0) >
+             kMinMovedTokenCount * PredictStepTime(planner, target, 1, 0);
+}
+
+bool IsFlexMoveWorthwhile(const Planner& planner, const NodeView& source, const NodeView& target) {
+  return planner.PredictDecodeStepTime(source, 1, 0) >
+         kMinFlexMoveSpeedup *
+             std::max(PredictStepTime(planner, target, 1, 0), kMinBalancedStepTime);
 }
 
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,

@@ -35,6 +35,14 @@ bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeVie
 bool IsLoadMoveRepaid(const Planner& planner, const NodeView& source, const NodeView& target,
                       int token_count);
 
+// False if a session with at most `remaining_token_count` tokens left ends before a move would pay.
+bool OutlastsMove(const Planner& planner, const NodeView& source, const NodeView& target,
+                  int remaining_token_count);
+
+// True if a flex session should move. No node reports its flex sessions, so it needs a gain that
+// outweighs those of `target`.
+bool IsFlexMoveWorthwhile(const Planner& planner, const NodeView& source, const NodeView& target);
+
 // Considers the nodes whose decode steps threaten the stream rate. Returns the move that shortens
 // the slowest step substantially, or else the quickest one from the node with the most sessions.
 std::optional<SessionMove> FindSessionMove(const ClusterView& view, const Planner& planner,

@@ -60,7 +60,7 @@ class SpanFiles {
   // It stays incomplete if a span is evicted before its write, or if that fails.
   void StoreContext(const std::string& key, std::vector<Handle> handles);
   // See SelectStoredContextsCall.
-  void SelectStoredContexts(const std::set<std::string>& keys);
+  void SelectStoredContexts(const std::set<std::string>& selected_keys);
   StoredContextsListed ListStoredContexts() const;
 
   void HandleFoundFiles(const SpanFilesFound& found);
@@ -91,6 +91,7 @@ class SpanFiles {
   void MarkAsErased(const std::string& name);
   // Returns the unwritten contexts that have the span `name`.
   ContextReferences ListUnwrittenContexts(const std::string& name) const;
+  std::set<std::string> RemoveUnusableContexts(std::set<std::string> keys) const;
   // Adds existing files to the unwritten contexts, and drops those that wait for no write.
   void ReviewUnwrittenContexts();
   void AddFile(const std::string& name, const File& file);

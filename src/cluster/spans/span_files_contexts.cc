@@ -56,7 +56,23 @@ void SpanFiles::ReviewUnwrittenContexts() {
   }
 }
 
-void SpanFiles::SelectStoredContexts(const std::set<std::string>& keys) {
+// A new calibration table can put a context's plan below the floor, so that no request reuses it.
+std::set<std::string> SpanFiles::RemoveUnusableContexts(std::set<std::string> keys) const {
+  std::set<std::string> unchecked_keys = keys;
+  for (const auto& [name, file] : files_) {
+    for (const auto& reference : file.metadata.last_use().stored_contexts()) {
+      if (file.is_erased || unchecked_keys.erase(reference.key()) == 0) continue;
+      const Plan plan = DecodePlan(file.metadata.plan());
+      if (plan.slices.empty() || !context_.planner.LookUpPlanAccuracy(
+                                     plan, {.prompt_token_count = plan.slices.back().end}))
+        keys.erase(reference.key());
+    }
+  }
+  return keys;
+}
+
+void SpanFiles::SelectStoredContexts(const std::set<std::string>& selected_keys) {
+  const std::set<std::string> keys = RemoveUnusableContexts(selected_keys);
   std::erase_if(unwritten_contexts_,
                 [&](const auto& entry) { return !keys.contains(entry.first); });
   for (auto next = files_.begin(); next != files_.end();) {

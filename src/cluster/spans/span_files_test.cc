@@ -128,6 +128,24 @@ TEST_F(SpanFilesTest, KeepsAFileUntilItsLastStoredContextIsDeselected) {
   EXPECT_EQ(files_.CountStoredContextBytes(), 0);
 }
 
+TEST_F(SpanFilesTest, ErasesAStoredContextWhosePlanTheTableDoesNotPermit) {
+  files_.HandleFoundFiles({});
+  // The planner's table has no step with this compression.
+  SpanOrigin origin = alice_->origin;
+  Plan plan = DecodePlan(origin.plan);
+  plan.compression.has_seven_bit_documents = true;
+  origin.plan = EncodePlan(plan);
+  for (int layer = 0; layer < std::ssize(chunks_); ++layer)
+    exchange_.AddChunk(alice_->name, layer, chunks_[layer]);
+  files_.StoreContext("key", {files_.KeepSpan(alice_->identity, 64, origin)});
+  files_.HandleWriteResult({alice_->name});
+  AdvanceTime(1s);
+  ASSERT_TRUE(files_.ListStoredContexts().contexts.at("key").is_complete);
+  files_.SelectStoredContexts({"key"});
+  EXPECT_THAT(TakeNames<EraseSpanFile>(), ElementsAre(alice_->name));
+  EXPECT_TRUE(files_.ListStoredContexts().contexts.empty());
+}
+
 TEST_F(SpanFilesTest, WritesOnlyTheBlocksThatTheResponseUses) {
   files_.HandleFoundFiles({});
   const wire::ResponseHeader header = MakeHeader(256, 256);

@@ -84,7 +84,7 @@ class StandbySelector {
     if (headroom >= kMinTakeoverHeadroom && !has_too_many && !needs_copy_memory) return {};
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
-      if (unfinished_copy_counts_[node] > 0 || IsOnOwnerMachine(node) ||
+      if (unfinished_copy_counts_[node] > 0 || IsInOwnerFailureDomain(node) ||
           takeovers_.ComputeHeadroom(node, session.takeover) <
               std::clamp(headroom, 0.0, kMinTakeoverHeadroom) + kMinBalancingGainShare)
         return true;
@@ -125,8 +125,13 @@ class StandbySelector {
     return std::max(view_.nodes.at(node).GetLinkRate(), kMinBitsPerSecond);
   }
 
-  bool IsOnOwnerMachine(const NodeId& node) const {
-    return view_.nodes.at(node).machine_id == view_.nodes.at(view_.self).machine_id;
+  // A worker node loses its sessions with its parent.
+  bool IsInOwnerFailureDomain(const NodeId& node) const {
+    const std::string& machine_id = view_.nodes.at(node).machine_id;
+    const NodeView& owner = view_.nodes.at(view_.self);
+    const auto parent = view_.nodes.find(owner.parent);
+    return machine_id == owner.machine_id ||
+           (parent != view_.nodes.end() && machine_id == parent->second.machine_id);
   }
 
   std::vector<NodeId> ListCandidates(const OwnedSession& session) const {
@@ -152,8 +157,8 @@ class StandbySelector {
           1 + session_counts_[node] -
           (node == session.standbys->GetProposedNode() ? kProposalBonus : 0);
       const double headroom = takeovers_.ComputeHeadroom(node, session.takeover);
-      return std::tuple(IsOnOwnerMachine(node), !session.standbys->IsHolder(node), headroom < 0,
-                        slow_link_nodes_.contains(node),
+      return std::tuple(IsInOwnerFailureDomain(node), !session.standbys->IsHolder(node),
+                        headroom < 0, slow_link_nodes_.contains(node),
                         takeovers_.HasTooManyTakeovers(node, session.takeover),
                         headroom < kMinTakeoverHeadroom,
                         GetFreeShare(node, session.memory_bytes) < kPreferredFreeShare,
@@ -175,7 +180,7 @@ class StandbySelector {
                             session.token_count >= min_token_count;
     std::vector<NodeId> nodes = ListCandidates(session);
     std::erase_if(nodes, [&](const NodeId& node) {
-      return (!needs_copy && !standbys.IsHolder(node)) || IsOnOwnerMachine(node) ||
+      return (!needs_copy && !standbys.IsHolder(node)) || IsInOwnerFailureDomain(node) ||
              slow_link_nodes_.contains(node) ||
              (!IsWrittenToDisk(node, session) &&
               GetFreeShare(node, session.memory_bytes) < kMinFreeShareForNewSpare);

@@ -15,8 +15,6 @@ namespace {
 constexpr double kDecodeSampleWeight = 0.05;
 constexpr double kMinDecodeTimeFactor = 0.25;
 constexpr double kMaxDecodeTimeFactor = 8;
-// A session with fewer tokens left ends before a move would pay.
-constexpr int kMinMovedTokenCount = 64;
 
 }  // namespace
 
@@ -277,7 +275,8 @@ void Worker::ForwardMoveAdvice(const NodeId& scheduler, const wire::MoveAdvice& 
   const NodeView& target = context_.view.nodes.at(advice.target());
   std::vector<std::tuple<bool, bool, double, JobKey>> candidates;
   for (auto& [key, job] : jobs_) {
-    if (!job.IsMovable() || job.CountRemainingTokens() < kMinMovedTokenCount ||
+    if (!job.IsMovable() ||
+        !OutlastsMove(context_.planner, context_.GetSelf(), target, job.CountRemainingTokens()) ||
         !IsLoadMoveRepaid(context_.planner, context_.GetSelf(), target, job.CountTokens()))
       continue;
     const std::vector<NodeId> standbys = job.GetStandbys().ListReadyStandbys();

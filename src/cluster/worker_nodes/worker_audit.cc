@@ -4,6 +4,7 @@
 
 #include "cluster/spans/erasure_index.h"
 #include "cluster/spans/span_identity.h"
+#include "cluster/worker_nodes/synthetic_job.h"
 
 namespace seqsplit {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kAttemptInterval = std::chrono::seconds(1);
 constexpr Duration kRenewalTimeout = std::chrono::seconds(5);
 // From the end of the job. It bounds how long this node has a prompt with `store: false`.
 constexpr Duration kUnstoredSampleLifetime = std::chrono::seconds(60);
+// A synthetic job waits behind the worker's other prefills for at most this time.
+constexpr Duration kSyntheticJobTimeout = std::chrono::minutes(2);
 
 uint64_t HashToken(const wire::Token& token) { return token.logits_hash() ^ token.token_id(); }
 
@@ -50,9 +53,13 @@ void WorkerAudit::ObserveAssignment(const NodeId& worker, const wire::JobAssignm
              .block_keys = block_keys.GetKeys(),
              .token_limit = assignment.known_tokens_size() + kAuditedTokenCount,
              .starts_with_job = assignment.header().is_temporary() || is_overdue,
+             .start_time = context_.GetTime(),
              .renewal_time = context_.GetTime()});
   const Plan plan = DecodePlan(assignment.header().plan());
+  const int64_t budget_bytes = context_.GetSelf().memory_budget_bytes;
   for (const wire::PlacedTask& task : assignment.tasks()) {
+    // A generating task's size includes room for more tokens than an audit computes.
+    sample.exceeds_memory_budget |= budget_bytes > 0 && task.memory_bytes() > 2 * budget_bytes;
     for (const ContextSpan& span : ListProducibleContext(plan, DecodeRange(task.range())))
       sample.output_names.insert(sample.NameSpan(span));
   }
@@ -66,7 +73,9 @@ void WorkerAudit::ObserveMessage(const NodeId& worker, const wire::SessionMessag
   const wire::SpanChunk& chunk = message.span_chunk();
   if (message.lease_renewal().job_id() == job_id) {
     sample->renewal_time = context_.GetTime();
-  } else if (message.job_release().job_id() == job_id) {
+  } else if (message.job_release().job_id() == job_id ||
+             (sample->IsSynthetic() && message.job_report().job_id() == job_id &&
+              message.job_report().state() != wire::JobReport::STATE_GRANTED)) {
     sample->job_end_time = context_.GetTime();
   } else if (message.token_delivery().job_id() == job_id) {
     for (const wire::Token& token : message.token_delivery().tokens()) {
@@ -109,6 +118,11 @@ void WorkerAudit::ApplyErasures(std::span<const wire::ContextErasure> erasures) 
   }
 }
 
+void WorkerAudit::DropSamples(const std::string& response_id) {
+  for (Sample& sample : samples_)
+    sample.is_dropped |= sample.assignment.header().response_id() == response_id;
+}
+
 void WorkerAudit::HandleExecutorEvent(const ExecutorEvent& event) {
   for (Sample& sample : samples_) {
     const auto is_audited = [&](const auto* task_event) {
@@ -140,6 +154,7 @@ std::vector<WorkerAudit::Outcome> WorkerAudit::HandleTick() {
     // The job's gateway or its worker is lost.
     if (!sample.job_end_time && now - sample.renewal_time > kRenewalTimeout)
       sample.job_end_time = now;
+    if (sample.IsSynthetic()) SuperviseSyntheticJob(sample, is_renewal_due);
     if (!HasEnded(sample)) {
       AdvanceRepetition(sample);
       if (!is_renewal_due || sample.job_id == 0) continue;
@@ -151,6 +166,8 @@ std::vector<WorkerAudit::Outcome> WorkerAudit::HandleTick() {
     if (!sample.mismatch.empty() || (sample.is_repeated && sample.match_count > 0)) {
       outcomes.push_back({sample.worker, sample.mismatch});
       overdue_workers_.erase(sample.worker);
+    } else {
+      StartSyntheticJobIfNeeded(sample);
     }
     ReleaseRepetition(sample);
     samples_.erase(position);
@@ -161,15 +178,41 @@ std::vector<WorkerAudit::Outcome> WorkerAudit::HandleTick() {
 }
 
 bool WorkerAudit::HasEnded(const Sample& sample) const {
-  if (sample.is_dropped || !sample.mismatch.empty() || context_.GetSelf().is_draining) return true;
-  if (sample.is_repeated && sample.worker_hashes.contains({"", sample.token_limit - 1}))
+  if (sample.is_dropped || sample.exceeds_memory_budget || !sample.mismatch.empty() ||
+      context_.GetSelf().is_draining)
     return true;
+  if (sample.is_repeated && sample.HasLastToken()) return true;
   if (!sample.job_end_time) return false;
   const Instant now = context_.GetTime();
   return sample.is_repeated || sample.worker_hashes.empty() ||
          (sample.promotion_time && now - sample.progress_time > kRepetitionTimeout) ||
          (sample.assignment.header().is_temporary() &&
           now - *sample.job_end_time > kUnstoredSampleLifetime);
+}
+
+void WorkerAudit::StartSyntheticJobIfNeeded(const Sample& sample) {
+  const bool is_unrepeatable =
+      sample.exceeds_memory_budget ||
+      (!sample.is_repeated && !sample.worker_hashes.empty() && !sample.is_dropped);
+  if (!is_unrepeatable || sample.IsSynthetic() || context_.GetSelf().is_draining ||
+      !context_.view.AcceptsTasks(sample.worker))
+    return;
+  // The relay passes it to ObserveAssignment, which selects it because the worker is overdue.
+  if (std::optional<wire::JobAssignment> assignment =
+          BuildSyntheticJob(context_, sample.worker, DecodePlan(sample.assignment.header().plan()),
+                            kAuditedTokenCount))
+    *context_.AddMessage(sample.worker).mutable_job_assignment() = *std::move(assignment);
+}
+
+void WorkerAudit::SuperviseSyntheticJob(const Sample& sample, bool is_renewal_due) {
+  if (sample.job_end_time) return;
+  const uint64_t job_id = sample.assignment.job_id();
+  if (HasEnded(sample) || sample.HasLastToken() ||
+      context_.GetTime() - sample.start_time > kSyntheticJobTimeout) {
+    context_.AddMessage(sample.worker).mutable_job_release()->set_job_id(job_id);
+  } else if (is_renewal_due) {
+    context_.AddMessage(sample.worker).mutable_lease_renewal()->set_job_id(job_id);
+  }
 }
 
 void WorkerAudit::AdvanceRepetition(Sample& sample) {

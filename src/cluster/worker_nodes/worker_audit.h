@@ -16,6 +16,7 @@ namespace seqsplit {
 //
 // A repetition is flex work that starts after the job, one at a time. It starts with the job if the
 // job's inputs may not last. One that makes no progress is promoted to the job's own work class.
+// If a job cannot be repeated, as for lack of memory, the worker gets a synthetic one that can.
 class WorkerAudit {
  public:
   struct Outcome {
@@ -38,6 +39,7 @@ class WorkerAudit {
   // Drops the samples of deleted responses, and of those to which one of `erasures` applies. That
   // of a response with `store: false` outlasts the end of its record.
   void ApplyErasures(std::span<const wire::ContextErasure> erasures);
+  void DropSamples(const std::string& response_id);
 
  private:
   // A span's name and a layer; or an empty name and the index of an answer token.
@@ -50,10 +52,12 @@ class WorkerAudit {
     std::set<std::string> output_names;
     int token_limit = 0;  // Tokens from this index are not compared.
     bool starts_with_job = false;
+    bool exceeds_memory_budget = false;  // Of this node.
     std::map<ResultKey, uint64_t> worker_hashes;
     std::map<ResultKey, uint64_t> own_hashes;
     int match_count = 0;
     std::string mismatch;
+    Instant start_time;
     Instant renewal_time;                 // Of the job's lease.
     std::optional<Instant> job_end_time;  // Since then, `worker_hashes` is complete.
     bool is_dropped = false;
@@ -67,6 +71,10 @@ class WorkerAudit {
     std::optional<Instant> promotion_time;
     bool is_repeated = false;
 
+    bool IsSynthetic() const {
+      return assignment.header().response_id().starts_with(kAuditIdPrefix);
+    }
+    bool HasLastToken() const { return worker_hashes.contains({"", token_limit - 1}); }
     std::string NameSpan(const ContextSpan& span) const;
   };
 
@@ -74,6 +82,10 @@ class WorkerAudit {
   void AddResult(Sample& sample, std::map<ResultKey, uint64_t>& hashes, const ResultKey& key,
                  uint64_t hash);
   bool HasEnded(const Sample& sample) const;
+  // For an ended sample without an outcome.
+  void StartSyntheticJobIfNeeded(const Sample& sample);
+  // This node is the job's gateway, so it renews the lease and releases the job.
+  void SuperviseSyntheticJob(const Sample& sample, bool is_renewal_due);
   void AdvanceRepetition(Sample& sample);
   bool CanPromoteRepetition() const;
   wire::JobAssignment BuildRepetition(const Sample& sample);

@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "base/worker_id.h"
 #include "cluster/envelope_validation.h"
+#include "cluster/node_report.h"
 #include "cluster/worker_nodes/worker_relay.h"
 
 namespace seqsplit {
@@ -245,7 +246,14 @@ void WorkerNodeCore::SendHeartbeat() {
 }
 
 void WorkerNodeCore::UpdateOwnView() {
-  view_.nodes[view_.self] = membership_.GetView().nodes.at(view_.self);
+  NodeView& self = view_.nodes[view_.self] = membership_.GetView().nodes.at(view_.self);
+  self.parent = parent_;
+  // `membership_` has no peers whose digests it could compare.
+  std::vector<const wire::NodeReport*> reports;
+  for (const auto& [node, status] : members_) {
+    if (view_.IsReachable(node)) reports.push_back(&status.report());
+  }
+  self.can_compute &= !AreWeightsDisputed(membership_.GetReport(view_.self), reports);
 }
 
 bool WorkerNodeCore::HasOtherModelThanParent() const {

@@ -88,8 +88,14 @@ void WorkerRelay::HandleMemberMessage(const NodeId& member, wire::Envelope envel
   for (const wire::NodeStatus& status : list.workers()) directory_.SetStatus(member, status);
   if (list.distrusted_contexts().empty()) return;
   const std::vector erasures(list.distrusted_contexts().begin(), list.distrusted_contexts().end());
+  EraseDistrustedContexts(erasures);
+}
+
+void WorkerRelay::EraseDistrustedContexts(std::span<const wire::ContextErasure> erasures) {
   local_worker_.ApplyErasures(erasures);
   ApplyErasures(erasures);
+  // A repetition would wait for its erased inputs.
+  for (const wire::ContextErasure& erasure : erasures) audit_.DropSamples(erasure.response_id());
 }
 
 std::vector<OutgoingMessage> WorkerRelay::RouteOutgoingMessages() {
@@ -218,8 +224,7 @@ void WorkerRelay::ApplyAuditOutcome(const WorkerAudit::Outcome& outcome) {
   wire::WorkerList list;
   list.mutable_distrusted_contexts()->Assign(erasures.begin(), erasures.end());
   SendToMembers(list);
-  local_worker_.ApplyErasures(erasures);
-  ApplyErasures(erasures);
+  EraseDistrustedContexts(erasures);
 }
 
 void WorkerRelay::ApplyErasures(std::span<const wire::ContextErasure> erasures) {

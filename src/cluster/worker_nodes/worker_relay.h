@@ -48,6 +48,7 @@ class WorkerRelay {
 
  private:
   void HandleHeartbeat(const NodeId& worker, const wire::WorkerHeartbeat& heartbeat);
+  void EraseDistrustedContexts(std::span<const wire::ContextErasure> erasures);
   void ApplyAuditOutcome(const WorkerAudit::Outcome& outcome);
   // Returns null unless the attachment is confirmed and the worker is not excluded.
   WorkerAttachment* FindAttachment(const NodeId& worker);

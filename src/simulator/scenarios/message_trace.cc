@@ -37,7 +37,8 @@ void MessageTrace::AddMessage(const NodeId& sender, const NodeId& receiver,
     if (receiver == job.owner)
       AddLine(job.principal, fmt::format("job_release job={}", job.number));
   } else if (message.has_holdings_query()) {
-    AddLine(response_principals_.at(message.holdings_query().response_id()), "holdings_query");
+    // The repetition in an audit has no principal.
+    AddLine(response_principals_[message.holdings_query().response_id()], "holdings_query");
   } else if (!message.lease_renewal().move_target().empty()) {
     AddLine(jobs_.at(message.lease_renewal().job_id()).principal,
             "lease_renewal move_target=" + GetAlias(message.lease_renewal().move_target()));

@@ -1,15 +1,14 @@
-"""The README's known issues that concern worker nodes."""
+"""Context limits with present and absent workers, and a worker with wrong weights."""
 
 import json
 import re
 import shutil
 
 from api_support import CHAT_PATH, create_key
-from known_issues import check_known_issue, mark_known_issue, poll_until
 from local_cluster import wait_until
 from models.test_memory_errors import WEIGHT_OFFSET, read_cached_weights, write_cached_weights
 from tiny_checkpoints import build_model, save_checkpoint
-from worker_support import describe_worker, start_worker
+from worker_support import describe_worker, start_worker, wait_for_worker
 
 LARGE_CONTEXT_MODEL = "random:tiny,layers=48,kv_heads=4"
 
@@ -21,8 +20,10 @@ def start_small_cluster(start_cluster):
     return cluster, get_context_limit(cluster.nodes[0])
 
 
-def get_context_limit(node):
-    return wait_until(lambda: node.request_json("/v1/models")["data"][0]["max_model_len"])
+def get_context_limit(node, **options):
+    return wait_until(
+        lambda: node.request_json("/v1/models", **options)["data"][0]["max_model_len"]
+    )
 
 
 def send_prompt(node, byte_count, **options):
@@ -32,8 +33,6 @@ def send_prompt(node, byte_count, **options):
         return response.status, json.load(response).get("error")
 
 
-# A worker that is suspected under load does not count either.
-@mark_known_issue("the default token limit counts workers that it may not use", is_strict=False)
 def test_default_token_limit_of_a_restricted_person_fits_the_storage_nodes(start_cluster):
     cluster, context_limit = start_small_cluster(start_cluster)
     node, key = cluster.nodes[0], create_key(cluster, "Ana")
@@ -41,11 +40,10 @@ def test_default_token_limit_of_a_restricted_person_fits_the_storage_nodes(start
     start_worker(cluster, "laptop", "--memory-budget-mb", 1024)
     wait_until(lambda: get_context_limit(node) > context_limit, 120)
     status, error = send_prompt(node, 100, api_key=key["api_key"])
-    check_known_issue(status != 413, error)
+    assert status == 200, error
+    assert get_context_limit(node, api_key=key["api_key"]) == context_limit
 
 
-# A node that has just started can also reply 503 for another reason.
-@mark_known_issue("no node stores the capacity of an absent worker", is_strict=False)
 def test_prompt_that_needs_an_absent_worker_gets_503_after_a_restart(start_cluster):
     cluster, context_limit = start_small_cluster(start_cluster)
     worker = start_worker(cluster, "laptop", "--memory-budget-mb", 1024)
@@ -55,10 +53,9 @@ def test_prompt_that_needs_an_absent_worker_gets_503_after_a_restart(start_clust
         cluster.start_node(node, wait_until_ready=False)
     wait_until(lambda: all(node.is_ready() for node in cluster.nodes), 120)
     status, error = send_prompt(cluster.nodes[0], context_limit + 500)
-    check_known_issue(status != 413, error)
+    assert status == 503 and "worker that is absent" in error["message"], error
 
 
-@mark_known_issue("a worker has no peers that dispute its digest")
 def test_worker_converts_wrong_weights_again(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("SEQSPLIT_CACHE_DIR", str(tmp_path / "cache"))
     model = save_checkpoint(build_model("llama"), tmp_path / "model")
@@ -72,7 +69,5 @@ def test_worker_converts_wrong_weights_again(start_cluster, tmp_path, monkeypatc
     write_cached_weights(path, weights)
     flags = ("--model", model, "--cache-dir", worker_cache, "--encoder", "random:tiny")
     cluster.start_node(describe_worker(cluster, "laptop", *flags), wait_until_ready=False)
-    wait_until(lambda: cluster.nodes[0].request_json("/v1/cluster").get("workers"), 120)
-    pattern = r"\[laptop.*converts them again"
-    has_converted = poll_until(lambda: re.search(pattern, cluster.log_path.read_text()), 5)
-    check_known_issue(has_converted, "the worker has not converted its weights after 5 s")
+    wait_for_worker(cluster.nodes, "laptop")
+    assert len(re.findall(r"\[laptop.*converts them again", cluster.log_path.read_text())) == 1

@@ -1,0 +1,13 @@
+# One crash took a worker's session and its standby
+
+**Found by** the workers tester: after the parent's crash, the stream paused for up to 4.5 s while its prompt was recomputed.
+
+**Cause.** A worker loses its sessions with its parent, but the planner and the owner compared only machine IDs when they chose a standby.
+
+**Fix.** Both rank the parent's machine last.
+
+**What else it showed.** The parent's copy had given its audits their inputs. Without it, a repetition whose inputs an exclusion had erased kept its memory until its timeout, which failed `WorkerWithWrongResultsIsExcludedAndItsSpansAreErased`. An exclusion now drops those samples.
+
+**Cost.** The copy crosses the parent's link twice.
+
+**Test.** `test_no_single_crash_makes_a_workers_session_recompute_its_prompt`.

@@ -24,6 +24,29 @@ is no field of a CSV row and no percentage, and the prompt has a number that can
 The old rules stay as `number_rule_version` 0, so that records of 0.3.0 resume and verify. Nodes report their version, and a new answer has the lowest: a takeover or a worker's audit needs equal tokens.
 An activated protocol version would have left a new cluster with the old rules for its first seconds.
 
-**Open.** An `integer` for "1.250 m²" is 1 if the prompt has no other such number, because "2.500 acres" has the same form.
-
 **Tests.** `src/engine/constrained_sampling_test.cc`, `src/cluster/sampling_agreement_test.cc`, `tests/answers/test_integer_schemas.py`.
+
+## The model still miscopied, and "1.250 m²" was 1
+
+The grammar cannot correct 1.9755: it is the right value of "1.975,50 € in thousands". So the schema's description now states each value: `"1.975,50" means 1975.50.`
+A single point counts only if its sentence has an accent or a function word of a language with a decimal comma, and no English function word. An `integer` continues there too, as `number_rule_version` 2.
+
+Wrong answers of Granite 3.3 2B, greedy, for 72 model-written prompts in nine languages, as the only property and before a second one. A third have a decimal number or ask for a derived value.
+
+| Prompts | The short sentence alone | With the values |
+|---|---|---|
+| 48 on which the wording was chosen | 15 of 96 | 0 |
+| 24 later ones | 9 of 48 | 2 |
+
+| Failed attempt | Result |
+|---|---|
+| "In JSON, 1.975,50 is 1975.50."; only the values; a sentence about the separators | 7, 4 and 5 of 48 wrong, against 0. The first also gave 3400000 for an amount in millions |
+| The values without the short sentence | 12 wrong, against 2 |
+| The first 16 values of a longer list | The model copied a stated value for an unstated one. A longer list now gets none |
+| The values for a tool, in its description or after the question, in eight wordings | 8 to 11 wrong, against 12, but right unit prices and millions became wrong. Tools keep the short sentence |
+
+**Cost.** About 20 prompt tokens for each number. One answer for "7.250.000,00 €" in millions became wrong. Mexican Spanish has a decimal point, so its "2.375" is stated as 2375, unless the text also has a number such as 1,250.75.
+
+**Open.** A tool's argument, and a value of a text with more than 16 such numbers, can still be miscopied. In an English sentence, "1.250" is a decimal number.
+
+**Tests.** `src/api/requests/number_instruction_test.cc` requires the exact value for each spelling that the test of the old rule had. That test cannot hold under the current rule, since its inputs are those of `NeverReplacesAValidNumber`.

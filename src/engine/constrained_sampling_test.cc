@@ -91,9 +91,17 @@ TEST(ConstrainedSamplingTest, JoinsDigitsOnlyAcrossAGroupSeparator) {
   }
 }
 
-// See tests/known_bugs/test_known_results.py.
-TEST(ConstrainedSamplingTest, DISABLED_IntegerContinuesAfterTheOnlyPointOfAPrompt) {
-  EXPECT_EQ(SampleAnswer(kIntegerSchema, "1.250", "Die Fläche beträgt 1.250 m²."), "1250");
+TEST(ConstrainedSamplingTest, LanguageOfASentenceDecidesWhetherAnIntegerContinuesAfterItsPoint) {
+  for (const auto& [prompt, expected] : std::vector<std::array<const char*, 2>>{
+           {"Die Fläche beträgt 1.250 m².", "1250"},
+           {"La superficie es de 1.250 m². What is the area?", "1250"},
+           {"Het perceel is 1.250 m² groot.\n\"1.250\" means 1250.", "1250"},
+           {"The Los Angeles parcel of de Vries has 1.250 acres.", "1"},
+           {"Área de 1.250 ha por $2,100.50", "1"},
+           {"Der Zins ist 1.250 %.", "1"}}) {
+    EXPECT_EQ(SampleAnswer(kIntegerSchema, "1.250", prompt), expected) << prompt;
+    EXPECT_EQ(SampleAnswer(kIntegerSchema, "1.250", prompt, /*number_rule_version=*/1), "1");
+  }
 }
 
 TEST(ConstrainedSamplingTest, NeverReplacesAValidNumber) {

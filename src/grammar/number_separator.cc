@@ -74,6 +74,44 @@ bool HasPointGroups(std::string_view number) {
   return groups.empty();
 }
 
+// Returns the sentence or line around `number`, a view of `text`, within a fixed distance.
+std::string_view FindSentence(std::string_view text, std::string_view number) {
+  constexpr size_t kMaxContextByteCount = 120;
+  std::string_view before(text.begin(), number.begin());
+  before.remove_prefix(before.size() - std::min(before.size(), kMaxContextByteCount));
+  std::string_view after =
+      std::string_view(number.end(), text.end()).substr(0, kMaxContextByteCount);
+  for (const std::string_view terminator : {"\n", ". ", "? "}) {
+    if (const size_t offset = before.rfind(terminator); offset != std::string_view::npos)
+      before.remove_prefix(offset + terminator.size());
+    after = after.substr(0, after.find(terminator));
+  }
+  return {before.begin(), after.end()};
+}
+
+// Returns whether `sentence` has no English function word, but an accented letter or a function
+// word of German, Dutch, Danish, Spanish, Portuguese or Italian. Uses no Unicode table, whose
+// version would decide tokens.
+bool IsInDecimalCommaLanguage(std::string_view sentence) {
+  static const std::set<std::string_view> kEnglishWords = {"The", "the",  "and",   "are",  "at",
+                                                           "by",  "from", "shall", "that", "this",
+                                                           "to",  "with", "What"};
+  // A name can have such a word with a capital, as in "Los Angeles".
+  static const std::set<std::string_view> kOtherWords = {
+      "Das", "Der", "Het", "af",  "con",  "das", "de", "del", "dem", "den", "der",
+      "di",  "die", "een", "ein", "eine", "el",  "er", "es",  "hat", "het", "il",
+      "ist", "la",  "mit", "og",  "sind", "tem", "um", "uma", "una", "und", "von"};
+  bool has_other_word = false;
+  for (std::string_view rest = sentence; !rest.empty();) {
+    const std::string_view word = rest.substr(0, rest.find(' '));
+    rest.remove_prefix(std::min(word.size() + 1, rest.size()));
+    if (kEnglishWords.contains(word)) return false;
+    const bool has_accent = word.contains('\xC3') && !word.contains("×") && !word.contains("÷");
+    has_other_word |= has_accent || kOtherWords.contains(word);
+  }
+  return has_other_word;
+}
+
 // `number` is a view of `prompt`, and has a "," or "." at `offset`.
 bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t offset,
                       bool uses_point_groups) {
@@ -93,6 +131,11 @@ std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view 
                                       char separator, int rule_version) {
   std::optional<bool> is_decimal;
   const bool uses_point_groups = UsesPointGroups(prompt);
+  std::set<std::string_view> grouped_numbers;
+  if (rule_version >= 2 && separator == '.') {
+    for (const std::string_view number : ListPointGroupedNumbers(prompt))
+      grouped_numbers.insert(number);
+  }
   for (const std::string_view number : ListNumbers(prompt)) {
     std::string leading_digits;
     for (size_t offset = 0; offset < number.size() && digits.starts_with(leading_digits);
@@ -101,7 +144,8 @@ std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view 
         leading_digits += number[offset];
       } else if (number[offset] == separator && leading_digits == digits) {
         if (rule_version == 0 ? !IsGroupSeparatorInVersion0(prompt, number, offset)
-                              : !IsGroupSeparator(prompt, number, offset, uses_point_groups))
+                              : !grouped_numbers.contains(number) &&
+                                    !IsGroupSeparator(prompt, number, offset, uses_point_groups))
           return true;
         is_decimal = false;
         break;
@@ -149,6 +193,32 @@ bool UsesPointGroups(std::string_view prompt) {
       return number.find('.') != number.find_last_of(",.") || IsEuroAmount(prompt, number);
     return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
   });
+}
+
+std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text) {
+  std::vector<std::string_view> numbers = ListNumbers(text);
+  // Mexican Spanish has the English notation, as in 1,250.75.
+  const bool has_comma_groups = std::ranges::any_of(numbers, [&](std::string_view number) {
+    const size_t offset = number.find('.');
+    return offset != std::string_view::npos && offset > kGroupDigitCount &&
+           number[offset - kGroupDigitCount - 1] == ',' && !IsInDelimitedRow(text, number);
+  });
+  std::erase_if(numbers, [&](std::string_view number) {
+    const std::string_view before(text.begin(), number.begin()), after(number.end(), text.end());
+    if (!HasPointGroups(number) || IsInDelimitedRow(text, number) || after.starts_with('%') ||
+        after.starts_with(" %") || after.starts_with("\u00A0%"))
+      return true;
+    const auto point_count = std::ranges::count(number, '.');
+    if ((number.contains(',') || point_count > 1) && IsEuroAmount(text, number)) return false;
+    // "4.125,36" can be the first two fields of a row or an array.
+    const bool can_be_fields =
+        point_count == 1 && (before.empty() || std::string_view("\n[(").contains(before.back()));
+    if (number.contains(',') ? !can_be_fields : point_count == 2) return false;
+    // Three points can be those of an IPv4 address.
+    return point_count > 1 || has_comma_groups ||
+           !IsInDecimalCommaLanguage(FindSentence(text, number));
+  });
+  return numbers;
 }
 
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,

@@ -30,9 +30,10 @@ def test_prompt_states_an_integer_as_a_multiple_of_one(cluster, fields, amount):
     prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
     assert (prompt.count(b'"multipleOf"'), prompt.count(b'"integer"')) == (2, 1)
     assert prompt.count(b"without thousands separators") == ("€" in amount)
+    assert prompt.count(b" means 1975.50.") == ("€" in amount and "tools" not in fields)
     del body["max_tokens"]
     assert record["prompt_tokens"] in node.request_json("/v1/tokenize", body).values()
-    assert record["sampling"]["grammar"]["number_rule_version"] == 1
+    assert record["sampling"]["grammar"]["number_rule_version"] == 2
     message = reply["choices"][0]["message"]
     value = json.loads(message["content"] or message["tool_calls"][0]["function"]["arguments"])
     assert isinstance(value["type"], int)

@@ -1,14 +1,7 @@
 """The README's known issues about numbers under a schema and about citations."""
 
 from answers.test_citation_documents import FILLER, find_citation
-from known_issues import check_known_issue, mark_known_issue, run_disabled_test
-
-
-@mark_known_issue("no other number of the prompt shows that its point separates groups")
-def test_integer_continues_after_the_only_point_of_a_prompt():
-    output = run_disabled_test("engine_test", "IntegerContinuesAfterTheOnlyPointOfAPrompt")
-    assert "1 test from" in output
-    check_known_issue("FAILED" not in output, output)
+from known_issues import check_known_issue, mark_known_issue
 
 
 @mark_known_issue("in plain text, a file's line has the same bytes as the separator of documents")

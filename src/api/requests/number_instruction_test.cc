@@ -1,0 +1,58 @@
+#include "api/requests/number_instruction.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <regex>
+
+namespace seqsplit {
+namespace {
+
+// Returns the values that the instruction for `content` states.
+std::vector<double> ListStatedValues(const std::string& content) {
+  const ChatMessage message{.role = "user", .content = content};
+  const std::string instruction =
+      AddNumberInstruction({.format_instruction = R"(Schema: {"type":"number"})"}, {&message, 1})
+          .format_instruction;
+  static const std::regex kValue(R"( means ([\d.]+)\. )");
+  std::vector<double> values;
+  for (std::sregex_iterator match(instruction.begin(), instruction.end(), kValue), end;
+       match != end; ++match)
+    values.push_back(std::stod(match->str(1)));
+  return values;
+}
+
+TEST(NumberInstructionTest, StatesTheValueOfEachNumberWhosePointsSeparateGroups) {
+  for (const auto& [content, expected] : std::vector<std::pair<const char*, std::vector<double>>>{
+           {"1.1 Miete: 1.975,50 €", {1975.5}},
+           {"1.975,50 €", {1975.5}},
+           {"Rent;1.975,50\nAgain: 1.975,50", {1975.5}},
+           {"12.975.300,25 EUR", {12975300.25}},
+           {"Total: 12.975.300,25", {12975300.25}},
+           {"12.975.300,25", {12975300.25}},
+           {"1.975.000", {1975000}},
+           {"1.250 € und 80,50 €", {1250}},
+           {"Die Fläche beträgt 1.250 m².", {1250}},
+           {"1.975% of 1.975,50 €", {1975.5}}}) {
+    EXPECT_EQ(ListStatedValues(content), expected) << content;
+  }
+}
+
+TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
+  for (const char* content :
+       {"Acme,4.125,36", "rate,months\n4.125,36", "[4.125,36]", "[4.125,4.250,4.375]",
+        "48.137,11.575", "EUR 1.085 for a dollar", "EUR 1.085 per pound, and a fee of 80,50 €",
+        "0.125 € und 80,50 €", "The parcel has 2.375 acres.", "Der Server ist 192.168.100.200"}) {
+    EXPECT_EQ(ListStatedValues(content), std::vector<double>()) << content;
+  }
+}
+
+TEST(NumberInstructionTest, StatesAllValuesOrNone) {
+  std::string content;
+  for (int number = 100; number < 116; ++number) content += fmt::format("1.{},50 € ", number);
+  EXPECT_EQ(ListStatedValues(content).size(), 16U);
+  EXPECT_EQ(ListStatedValues(content + "2.000,50 €").size(), 0U);
+}
+
+}  // namespace
+}  // namespace seqsplit

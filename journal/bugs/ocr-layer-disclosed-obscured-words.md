@@ -44,3 +44,26 @@ Omitting each printed word that Tesseract cannot read would find the Latin mosai
 **Fix.** Both tests use the negative of a word if most of that negative has the strokes of letters. Inverting every dark area was rejected: a black cover would then look like blank paper.
 
 **Tests.** `test_heading_on_a_band_is_kept` and `test_blurred_heading_on_a_dark_band_is_omitted`.
+
+## Mosaics and scribbles
+
+**Cause.** Both have the ink share and the stroke width of bold print, which were the only measures.
+
+**Fix.** A mosaic's edges lie on a square grid: their Fourier coherence is at least 0.7 in both directions, at one period of 1.2 points or more. A scribble is one connected stroke across a word
+whose script prints letters apart, with more ink than the page's print. Such a word is omitted unless OCR confirms it.
+
+Disclosed words on synthetic pages in three fonts with bold and italic words, clean and as JPEG. The seed was not used for the thresholds.
+
+| Cover | Greek and Russian | Before | After | Latin | Before | After |
+|---|---|---|---|---|---|---|
+| 1-bit mosaic of 4, 5 or 7 pixels | 143 | 123 | 0 | 72 | 25 | 2 |
+| Thin zigzag | 48 | 39 | 6 | 24 | 15 | 12 |
+| Loops | 48 | 10 | 0 | 24 | 8 | 5 |
+
+**Cost.** None of 4,302 legible words was lost on clean, fax, JPEG, 100 dpi and dark scans. With the development seed, 3 of 4,310 were.
+
+**Failed attempts.** Ignoring the rows near the baseline, so that serifs connect no letters, also cut a zigzag into pieces: 23 of 48 words stayed, and 3 with those rows. Without the negative of a dark band, a white heading was one stroke.
+
+**Still open.** Arabic and Indic letters are connected in print. A Latin word stays if OCR still finds two thirds of its letters.
+
+**Test.** `test_word_under_a_fine_mosaic_or_a_scribble_is_omitted`.

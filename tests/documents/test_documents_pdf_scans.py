@@ -5,13 +5,14 @@ import re
 
 import pytest
 from document_support import draw_pdf, scan_first_page
-from PIL import Image, ImageChops, ImageFilter
+from PIL import Image, ImageChops, ImageDraw, ImageFilter
 from reportlab.lib.utils import ImageReader
 from reportlab.pdfbase.pdfmetrics import registerFont, stringWidth
 from reportlab.pdfbase.ttfonts import TTFont
 
 from documents.test_documents_pdf_drawing import CLAUSE, read_words
 from documents.test_documents_pdf_visibility import (
+    blur_amount,
     draw_clauses_and_fee,
     draw_cover,
     draw_scan,
@@ -219,3 +220,25 @@ def test_blurred_heading_on_a_dark_band_is_omitted(heading):
     scan = scan_first_page(draw_pdf(lambda canvas: draw_clauses_and_heading(canvas, 0, heading)))
     blur_area(scan, (68, 842 - 512, 120, 842 - 496), radius=7)
     assert heading not in read_searchable_scan(scan, draw_clauses_and_heading, heading=heading)
+
+
+def draw_scribble(scan, right):
+    """Draws a zigzag over the word of `draw_clauses_and_word`, up to the x of `right` in points."""
+    scale = scan.width / 595
+    points = [(x, 842 - 607 + 8 * (x % 4 // 2)) for x in range(98, right + 2, 2)]
+    ImageDraw.Draw(scan).line([(x * scale, y * scale) for x, y in points], fill=0, width=2)
+
+
+@pytest.mark.parametrize("method", ["mosaic", "scribble"])
+@pytest.mark.parametrize("word", ["αβγδε", "Иванъ"])
+def test_word_under_a_fine_mosaic_or_a_scribble_is_omitted(word, method):
+    scan = scan_clauses_and_word(word).convert("L")
+    if method == "mosaic":
+        _, bounds = blur_amount(scan)
+        patch = scan.crop(bounds)
+        mosaic = patch.reduce(5).point(lambda value: 255 * (value > 165))
+        scan.paste(mosaic.resize(patch.size, Image.Resampling.NEAREST), bounds)
+    else:
+        draw_scribble(scan, 132)
+    expected_text = " ".join([*CLAUSE * 5, "[illegible]"])
+    assert read_searchable_scan(scan, draw_clauses_and_word, word=word) == expected_text

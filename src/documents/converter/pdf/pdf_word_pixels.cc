@@ -2,11 +2,16 @@
 
 #include <allheaders.h>
 #include <unicode/uchar.h>
+#include <unicode/uscript.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <complex>
+#include <numbers>
 #include <numeric>
+
+#include "documents/converter/image/ocr.h"
 
 namespace seqsplit {
 namespace {
@@ -24,7 +29,8 @@ constexpr double kMaxGapInkShare = 0.45;  // Relative to the window's column wit
 constexpr int kMaxStrokeWidth = 8;
 // Relative to the upper quartile of the page's words. See journal/bugs/blurred-words-of-a-fax.md.
 constexpr double kMinRelativeInk = 0.55, kMaxBlurredRelativeEdge = 0.33;
-constexpr double kMaxRelativeInk = 1.5;  // A scribble has more.
+constexpr double kMaxRelativeInk = 1.5;  // A dense scribble has more.
+constexpr double kMinScribbleRelativeInk = 1.1;
 
 using SampleColumn = std::array<int, kColumnHeight>;
 
@@ -171,6 +177,66 @@ bool HasPattern(std::span<const SampleColumn> columns) {
          });
 }
 
+// Returns 1 if all `edge_sums` are at positions that are `period` apart, and about 0 if they are
+// spread evenly.
+double MeasurePeriodicity(std::span<const double> edge_sums, double period) {
+  std::complex<double> sum;
+  for (size_t index = 0; index < edge_sums.size(); ++index)
+    sum += std::polar(edge_sums[index], 2 * std::numbers::pi * static_cast<double>(index) / period);
+  return std::abs(sum) / std::max(std::reduce(edge_sums.begin(), edge_sums.end()), 1.0);
+}
+
+// Returns whether the edges in `columns` lie on a square grid that is coarser than the pixels of
+// any legible scan.
+bool HasMosaic(std::span<const SampleColumn> columns, double font_size) {
+  constexpr double kMinCellPoints = 1.2, kMinPeriod = 3.5, kMaxPeriod = 12, kMinPeriodicity = 0.7;
+  constexpr int kMinCellCount = 6;  // The edges of a few straight letters can be periodic.
+  std::vector<double> column_sums(columns.size()), row_sums(kColumnHeight);
+  const auto square = [](double value) { return value * value; };
+  for (size_t column = 1; column < columns.size(); ++column) {
+    for (int row = 1; row < kColumnHeight; ++row) {
+      column_sums[column] += square(columns[column][row] - columns[column - 1][row]);
+      row_sums[row] += square(columns[column][row] - columns[column][row - 1]);
+    }
+  }
+  const auto width = static_cast<double>(columns.size());
+  for (double period = std::max(kMinPeriod, kMinCellPoints * kSamplesPerEm / font_size);
+       period <= std::min(kMaxPeriod, width / kMinCellCount);
+       period += period * period / (8 * width)) {
+    if (MeasurePeriodicity(row_sums, period) >= kMinPeriodicity &&
+        MeasurePeriodicity(column_sums, period) >= kMinPeriodicity)
+      return true;
+  }
+  return false;
+}
+
+// Returns whether `word` has several letters of a script that prints them apart, but one connected
+// stroke spans its `columns`, as a scribble does.
+bool HasScribble(std::span<const PdfGlyph> word, std::span<const SampleColumn> columns) {
+  constexpr int kMinLetterCount = 3, kMinRow = kDescent - 4;
+  constexpr double kMinWidthShare = 0.9;
+  const auto is_separate_letter = [](const PdfGlyph& glyph) {
+    const auto code = static_cast<UChar32>(glyph.text[0]);
+    return std::ranges::any_of(std::array{USCRIPT_LATIN, USCRIPT_GREEK, USCRIPT_CYRILLIC,
+                                          USCRIPT_HEBREW, USCRIPT_ARMENIAN},
+                               [&](UScriptCode script) { return uscript_hasScript(code, script); });
+  };
+  if (std::ranges::count_if(word, is_separate_letter) < kMinLetterCount) return false;
+  const auto [darkest, lightest] = FindGrayRange(columns);
+  Image ink(pixCreate(static_cast<int>(columns.size()), kColumnHeight, 1));
+  if (!ink) throw std::bad_alloc();
+  // An underline is below kMinRow, or does not touch every letter.
+  for (int column = 0; column < std::ssize(columns); ++column) {
+    for (int row = kMinRow; row < kColumnHeight; ++row)
+      pixSetPixel(ink.get(), column, row, 2 * columns[column][row] < darkest + lightest);
+  }
+  Boxa* boxes = pixConnCompBB(ink.get(), /*connectivity=*/8);
+  int max_width = 0;
+  boxaSizeRange(boxes, nullptr, nullptr, &max_width, nullptr);
+  boxaDestroy(&boxes);
+  return max_width >= kMinWidthShare * static_cast<double>(columns.size());
+}
+
 // Returns the lowest stroke contrast among overlapping windows of `columns`.
 int MeasureWordContrast(std::span<const SampleColumn> columns) {
   if (columns.empty()) return 0;
@@ -251,19 +317,24 @@ std::vector<WordAppearance> ClassifyWordPixels(Pix* page_image,
   for (size_t index = 0; index < words.size(); ++index) {
     using enum WordAppearance;
     const WordMeasurements& word = measurements[index];
-    if (word.stroke_contrast > 0 && word.stroke_contrast >= kMinRelativeContrast * page_contrast &&
+    std::vector<SampleColumn> columns = SampleWord(page_image, words[index]);
+    // Handwriting is connected too, but has no more ink than print.
+    const bool is_obscured = HasMosaic(columns, words[index][0].font_size) ||
+                             (word.mean_darkness > kMinScribbleRelativeInk * page_darkness &&
+                              HasScribble(words[index], NormalizePolarity(columns, page_contrast)));
+    if (!is_obscured && word.stroke_contrast > 0 &&
+        word.stroke_contrast >= kMinRelativeContrast * page_contrast &&
         word.mean_darkness >= kMinRelativeInk * page_darkness &&
         word.mean_darkness <= kMaxRelativeInk * page_darkness) {
       appearances[index] = kPrinted;
       continue;
     }
-    const std::vector<SampleColumn> columns =
-        NormalizePolarity(SampleWord(page_image, words[index]), page_contrast);
+    columns = NormalizePolarity(std::move(columns), page_contrast);
     if ((word.has_soft_edges && word.max_edge < kMaxBlurredRelativeEdge * page_edge) ||
         HasGrayArea(columns, page_contrast)) {
       appearances[index] = kBlurred;
     } else {
-      appearances[index] = HasPattern(columns) ? kPatterned : kUncertain;
+      appearances[index] = is_obscured || HasPattern(columns) ? kPatterned : kUncertain;
     }
   }
   return appearances;

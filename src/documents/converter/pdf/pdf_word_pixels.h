@@ -12,8 +12,8 @@ namespace seqsplit {
 enum class WordAppearance : uint8_t {
   kPrinted,    // Thin, sharp and separate strokes along all of the word.
   kBlurred,    // A part of it lacks the sharp edges of the page's other words, in any script.
-  kPatterned,  // Ink without the gaps between letters.
-  kUncertain,  // A fine mosaic or specks, but also bold, underlined or dense print.
+  kPatterned,  // A mosaic, or ink without the gaps between letters.
+  kUncertain,  // Specks, but also bold, underlined or dense print.
 };
 
 // Returns the appearance of each of `words` in `page_image`, which is 8-bit gray and has a

@@ -9,3 +9,8 @@
 **Limit.** This is a rule about words, not geometry. A caption with neither sign is still read by columns.
 
 **Test.** `test_caption_precedes_both_signature_blocks`.
+
+## Captions without two parties
+
+"In re", "In the matter of" and a case, index or docket number now identify a caption too. A role such as "Debtor" does not, because it also stands above the signature block of a security agreement.
+Test: `test_caption_without_versus_precedes_both_signature_blocks`.

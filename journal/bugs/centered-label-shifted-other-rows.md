@@ -36,3 +36,18 @@ Most of the others are grids whose cells have several typed lines, which read as
 **A wrong test.** The expected failure for a single label required the heading before the label. 0.3.0 fails it too, with `| Rent | Per month $700 |`. Its replacement requires the amount on the label's line, for three headings.
 
 **Tests.** `test_centered_label_of_another_row_separates_no_label_from_its_amount` and its neighbours in `tests/documents/test_documents_pdf_rows.py`.
+
+## Rules of another column moved a clause number
+
+**Found by** the fixer of comparisons, with `test_every_clause_and_row_is_read_exactly`, which I had not run. On a page of two columns, "16." moved into clause 15.
+
+**Cause.** A band spanned the page, although its rules belonged to a table in the other column. The earlier code had that fault for centred labels, in 3 of 60 generated contracts.
+
+**Fix.** A label must be below its band's rule, and a clause number on a line of text never moves. All 60 contracts read exactly.
+
+## Scans without rules
+
+A value above its centred label followed the previous label there, without a warning. If every label is at the middle of its values, each row's last line follows from its first.
+A scan's table is now divided so if that uses all its lines, two labels are lowered, and one is alone on its line. A label of several lines, or a heading without a label, prevents it.
+
+**Test.** `test_values_follow_their_labels_in_a_scan_without_rules`.

@@ -13,3 +13,8 @@
 **Cost.** One of the 55 exported contracts gains the table warning.
 
 **Tests.** The tests of colours and of two columns in `tests/documents/test_documents_appearance.py`; the open case is in `tests/known_bugs/test_known_documents.py`.
+
+## Numbers in words
+
+"Notice is thirty ninety days" is no current text either, so a red English number below 100 before another in a second colour is now deleted, unless both combine, as "twenty five" does.
+Any red word before a blue one cannot be treated so: "may **not** *sublet*" has the same bytes with two emphasised words. Test: `test_red_number_word_before_its_replacement_is_deleted`.

@@ -16,3 +16,8 @@ A letter before an English word joins it only if it touches it, or if both form 
 **Failed attempt.** With a wider gap, joining the letter if the dictionary has the capitalised name also joined labels: "B rent is due" read "Brent is due", and "B RENT AND OTHER FEES" read "BRENT AND OTHER FEES", without a warning.
 
 **Tests.** `test_drop_cap_starts_the_first_line`, `test_large_letter_joins_a_word_only_with_evidence`.
+
+## A hanging indent
+
+If the lines below the letter keep the indentation of its text, it no longer joins a word by the dictionary: the text is `[large letter: C] over`. It is not read as a label, because Word's drop cap in the margin has that drawing too.
+A paragraph that ends beside the letter has no such line, and stays open. Test: `test_large_letter_before_a_hanging_indent_joins_no_word`.

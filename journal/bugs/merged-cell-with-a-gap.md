@@ -20,3 +20,8 @@ Without tags, the cell is still divided, which keeps all text, and the page gets
 **Cost.** A correct row of that form has the warning too.
 
 **Tests.** `test_tags_decide_whether_a_cell_with_a_gap_is_merged` and `test_division_of_an_untagged_cell_has_a_warning`.
+
+## The order of drawing
+
+**Failed attempt.** The content streams of those two PDFs differ: Chromium draws the floating "500" first. But with a margin in place of the float, the merged cell's stream equals that of the two cells in all 72 lines, except for the x of "500".
+So the order identifies one CSS property, not a merged cell, and no rule was added.

@@ -31,3 +31,11 @@ LibreOffice drops the padding of many of these tables, so that adjacent texts to
 **Limits.** Prose beside a table stays in its printed lines, so a quotation of it spans rows. No tagged contract from Word was available, only forms and reports.
 
 **Tests.** `tests/documents/test_documents_pdf_tables.py`; 19 of its 22 cases failed before.
+
+## Prose beside a table
+
+A first or last column is now read by itself if it is wrapped prose, is drawn apart from the rest, and the rest keeps a label and a value in most lines. So no amount leaves its label.
+
+**Failed attempt.** The first version also took a column of remarks in lower case. Most lines of prose must not end a sentence.
+
+**Still open.** A scan has no order of drawing, so a merged cell of remarks has the same form there. Tests: `test_prose_beside_a_table_is_not_interleaved` and the next.

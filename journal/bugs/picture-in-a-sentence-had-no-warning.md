@@ -11,3 +11,8 @@
 **Failed attempt.** Warning for every picture that follows a word also warned for a logo at the end of a line, and failed `test_logo_has_no_warning`. A picture after "Amount:" has the drawing of one after "Signed by:", and still has no warning.
 
 **Test.** `test_illegible_picture_inside_a_sentence_has_a_warning`.
+
+## After a label
+
+A picture after a label with a colon now gets the warning, unless the label is that of a signature, such as "Signed by:". A signature after "Tenant:" gets it too. Tesseract still cannot read the handwriting.
+Test: `test_illegible_picture_after_a_label_has_a_warning_unless_it_is_a_signature`.

@@ -24,3 +24,8 @@ White text on a dark RTF shape was also invisible in the export, and was lost. S
 **Clipped and embossed text.** The first version removed every word that was hidden in the export. A signature box thus removed embossed words anywhere in the file,
 and one overflowing line from the middle of a fixed-height cell or text box. A word now counts as covered only inside the bounds of a later fill or image.
 Test: `test_box_elsewhere_removes_neither_embossed_nor_clipped_text`.
+
+## Without LibreOffice's layout
+
+**Failed attempt.** A prototype estimated each word's position from Helvetica's widths, for a box that LibreOffice omits or where it is not installed. The reference was LibreOffice's layout of 90 contract paragraphs
+in three fonts, with 450 boxes over one word each. One mean width found 149 covered words, and removed a visible word in 307 cases. Requiring three widths to agree found 39, and removed 18. A different line break moves every later word.

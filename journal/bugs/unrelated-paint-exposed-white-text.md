@@ -15,3 +15,10 @@ In RTF, a fill's colour is looked up, and a fill of a row or a table style count
 a white one would then hide white text in a dark cell, which a program that ignores `\cb` displays. Such text stays, with the warning.
 
 **Tests.** `test_white_text_is_read_only_if_a_paint_can_be_behind_it` and `test_rtf_white_text_is_left_out_beside_a_white_or_unrelated_fill`.
+
+## RTF backgrounds
+
+A coloured `\cb` is now rewritten to the shading that LibreOffice keeps, so it shows only the white text of its own run. A white one resets that shading, which avoids the objection above.
+Patterns and shapes still count for the whole file. Test: `test_rtf_white_text_is_read_only_on_its_own_background`.
+
+**Failed attempt.** LibreOffice as the layout engine of HTML: its PDF of white text over a black box with `z-index: -1` had no legible text, although a browser shows it. That would lose visible words.

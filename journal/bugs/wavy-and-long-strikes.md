@@ -16,3 +16,8 @@ Any other curve over three letters gets the warning. A long line deletes text if
 **Cost.** A signature across a name gets the warning: 46 of those 50 did.
 
 **Tests.** The tests of waves, curves and long lines in `tests/documents/test_documents_pdf_cells.py`.
+
+## A line without a chart
+
+**Failed attempt.** A long line deleted its text if no other line, fill or picture was within 144 points, since a chart has axes or bars. The expected failure passed.
+But `test_pdf_drawing_across_a_label_deletes_nothing[grid_line]` then deleted "Revenue 5,000": a stray rule across a figure is also alone. A false deletion misleads as much as a missed one, so this was undone.

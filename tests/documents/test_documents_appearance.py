@@ -436,3 +436,19 @@ def test_pdf_value_in_the_margin_is_no_page_number(text, expected_text):
 def test_pdf_square_metres_are_no_footnote_reference():
     markup = "The shop has 80 m<super><font size=8>2</font></super> of floor."
     assert "80 m^2" in convert_paragraph(markup + "<br/><font size=8>2 keys exist.</font>")["text"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "is_deleted"),
+    [("thirty", "ninety", True), ("ten (10)", "sixty (60)", True), ("twenty", "five", False)],
+)
+def test_red_number_word_before_its_replacement_is_deleted(old, new, is_deleted):
+    markup = f"Notice is <font color=red>{old}</font> <font color=blue>{new}</font> days."
+    expected = " ".join(f"[deleted: {word}]" for word in old.split()) if is_deleted else old
+    assert convert_paragraph(markup)["text"].endswith(f"Notice is {expected} {new} days.")
+
+
+def test_rtf_white_text_is_read_only_on_its_own_background():
+    colors = rb"{\colortbl;\red255\green255\blue255;\red0\green0\blue128;}"
+    body = rb"{\cb2\cf1 Heading \cb1 Secret}{\cf1 Fee}{ Text}\par}"
+    assert convert(rb"{\rtf1" + colors + body)["text"].split() == ["Heading", "Text"]

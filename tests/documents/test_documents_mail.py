@@ -293,3 +293,12 @@ def test_mail_source_inside_a_text_gives_a_warning():
     document = convert(b"A line of the report.\n" * 20 + ENCODED_MAIL)
     assert document["text"].count("report") == 20
     assert "not decoded" in document["warnings"][0]
+
+
+@pytest.mark.parametrize(
+    ("text", "encoding"),
+    [("Cena je 500 Kč.", "iso-8859-2"), ("Il prezzo è di 500 euro.", "latin1")],
+)
+def test_western_label_has_a_warning_if_the_language_needs_another(text, encoding):
+    reply = convert(HEADER + build_part("text/plain; charset=iso-8859-1", text.encode(encoding)))
+    assert ("charset label" in str(reply["warnings"])) == (encoding != "latin1")

@@ -25,3 +25,17 @@ def test_caption_precedes_both_signature_blocks(versus, divider, pitch):
     text = " ".join(convert(draw_pdf(paint))["text"].split())
     assert text.endswith(" ".join(left_block + right_block))
     assert all(phrase in text for phrase in [*parties, "Case No.: 24-1234", "STIPULATION"])
+
+
+@pytest.mark.parametrize(
+    ("party", "number"), [("In re ACME CORP.,", "24-1234"), ("ACME CORP.,", "Case No. 24-1234")]
+)
+def test_caption_without_versus_precedes_both_signature_blocks(party, number):
+    def paint(canvas):
+        draw_lines(canvas, [party, "Debtor.", "", "By: Ann", "Date: May 1"], x=72)
+        draw_lines(canvas, [number, "STIPULATION", "", "By: Bob", "Date: May 2"], x=330)
+
+    text = convert(draw_pdf(paint))["text"]
+    assert (
+        text.index("STIPULATION") < text.index("By: Ann") < text.index("May 1") < text.index("Bob")
+    )

@@ -290,3 +290,18 @@ def test_watermark_of_libreoffice_is_read_once(tmp_path):
         document = convert(pdf_bytes)
         assert document["text"].count(text) == 1, document
         assert document["warnings"] == []
+
+
+@pytest.mark.parametrize(
+    ("third_line_x", "start"), [(101, "[large letter: C] over"), (72, "Cover")]
+)
+def test_large_letter_before_a_hanging_indent_joins_no_word(third_line_x, start):
+    def paint(canvas):
+        canvas.setFontSize(36)
+        canvas.drawString(72, 686, "C")
+        canvas.setFontSize(12)
+        canvas.drawString(101, 700, "over ten days after the first day")
+        canvas.drawString(101, 686, "of each month of the term of this")
+        canvas.drawString(third_line_x, 672, "lease is late.")
+
+    assert convert(draw_pdf(paint))["text"].startswith(start)

@@ -229,6 +229,40 @@ def test_amounts_of_two_columns_follow_a_centered_label_in_a_grid():
     assert_row_order(convert_table([*cells, ["Heat", "$1", "$2"]], style), rows)
 
 
+@pytest.mark.parametrize("is_centered", [True, False])
+def test_values_follow_their_labels_in_a_scan_without_rules(is_centered):
+    rows = [ROWS[0], ROWS[1], ROWS[3]]
+
+    def paint(canvas):
+        canvas.drawString(72, 724, "The parties agree on the following terms of this lease.")
+        top = 700
+        for label, values in rows:
+            canvas.drawString(72, top - 12 * (len(values) - 1) * is_centered, label)
+            for value in values:
+                canvas.drawString(250, top, value)
+                top -= 24
+
+    assert_row_order(convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"], rows)
+
+
+PROSE = ["The tenant pays the charges in", "the table by the first day of", "each month."]
+CHARGES = [["Rent", "Heat", "Water"], ["$900", "$80", "$20"]]
+
+
+@pytest.mark.parametrize(("prose_x", "table_x"), [(72, 330), (330, 72)])
+def test_prose_beside_a_table_is_not_interleaved(prose_x, table_x):
+    cells = [(table_x, 700, CHARGES[0]), (table_x + 100, 700, CHARGES[1])]
+    text = convert_cells([(prose_x, 700, PROSE), *cells])["text"]
+    assert "| Rent | $900 |\n| Heat | $80 |\n| Water | $20 |" in text
+    assert " ".join(PROSE) in " ".join(text.split())
+
+
+def test_column_of_remarks_stays_in_its_rows():
+    remarks = ["paid on the first day.", "billed by the supplier.", "shared with the office."]
+    cells = [(72, 700, CHARGES[0]), (172, 700, CHARGES[1]), (330, 700, remarks)]
+    assert "| Heat | $80 | billed by the supplier. |" in convert_cells(cells)["text"]
+
+
 def read_notes(title_size, first_lines, line_count):
     def paint(canvas):
         first_line = first_lines[canvas.getPageNumber() - 1]

@@ -124,3 +124,12 @@ def test_illegible_picture_inside_a_sentence_has_a_warning(label, has_warning):
         canvas.drawImage(ImageReader(io.BytesIO(build_picture())), 140, 540, 60, 20)
 
     assert ("pictures" in str(convert(draw_pdf(paint))["warnings"])) == has_warning
+
+
+@pytest.mark.parametrize(("label", "has_warning"), [("Amount:", True), ("Signed by:", False)])
+def test_illegible_picture_after_a_label_has_a_warning_unless_it_is_a_signature(label, has_warning):
+    def paint(canvas):
+        draw_lines(canvas, [*CLAUSE, "", "", label], y=600)
+        canvas.drawImage(ImageReader(io.BytesIO(build_picture())), 140, 540, 60, 20)
+
+    assert bool(convert(draw_pdf(paint))["warnings"]) == has_warning

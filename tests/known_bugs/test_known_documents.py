@@ -1,7 +1,5 @@
 """The README's known issues that give the model a wrong text."""
 
-import io
-
 import pytest
 from document_support import (
     build_docx,
@@ -24,24 +22,21 @@ from documents.test_documents_pdf_layout import (
 from documents.test_documents_pdf_rows import convert_cells
 from documents.test_documents_pdf_scans import (
     draw_clauses_and_word,
+    draw_scribble,
     read_searchable_scan,
     scan_clauses_and_word,
 )
-from documents.test_documents_pdf_visibility import blur_amount
 from documents.test_documents_shapes import WHITE_BOX, build_anchor, build_rtf_with_box
-from documents.test_documents_warnings import build_picture
 from known_issues import check_known_issue, mark_known_issue
-from PIL import Image
-from reportlab.lib.utils import ImageReader
 
 
 @mark_known_issue("a color does not show whether it marks a deletion or an insertion")
 def test_deletion_shown_only_by_color_is_marked():
     reply = convert_paragraph(
-        "Notice is <font color=red>thirty</font> <font color=blue>ninety</font> days."
+        "Rent is due <font color=red>monthly</font> <font color=blue>weekly</font> in cash."
     )
-    assert "ninety days" in reply["text"]
-    check_known_issue("[deleted: thirty]" in reply["text"], reply["text"])
+    assert "weekly in cash" in reply["text"]
+    check_known_issue("[deleted: monthly]" in reply["text"], reply["text"])
 
 
 @mark_known_issue("without tags, a merged cell with a gap has the drawing of two cells")
@@ -70,10 +65,10 @@ def test_html_white_text_is_left_out_despite_a_distant_picture():
     check_known_issue("Fee" not in document["text"], document["text"])
 
 
-@mark_known_issue("a colored fill that LibreOffice drops counts as a background of the whole file")
+@mark_known_issue("a pattern that LibreOffice drops counts as a background of the whole file")
 def test_rtf_white_text_is_left_out_despite_a_fill_elsewhere():
     colors = rb"{\colortbl;\red255\green255\blue255;\red0\green0\blue128;}"
-    document = convert(rb"{\rtf1" + colors + rb"{\cb2 A} {\cf1 Fee}\par}")
+    document = convert(rb"{\rtf1" + colors + rb"{\chshdng5000\chcfpat2 A} {\cf1 Fee}\par}")
     assert document["warnings"]
     check_known_issue(document["text"] == "A", document["text"])
 
@@ -83,7 +78,7 @@ def test_rtf_white_text_is_left_out_despite_a_fill_elsewhere():
     "part",
     [
         build_part("text/plain", b"The fee is $500.\r\nIt is waived in May.")[:-22],
-        build_part("text/plain; charset=iso-8859-1", "Cena je 500 Kč.".encode("iso-8859-2")),
+        build_part("text/plain; charset=iso-8859-1", "Celkem: 500 Kč.".encode("iso-8859-2")),
     ],
     ids=["cut after a sentence", "other Latin code page"],
 )
@@ -104,16 +99,13 @@ def test_pdf_tick_between_two_lines_is_read():
     check_known_issue("✓" in text, text)
 
 
-@mark_known_issue("the cells of a fine mosaic resemble strokes, and OCR cannot verify Greek")
-def test_greek_word_under_a_fine_mosaic_is_omitted_from_an_ocr_layer():
-    scan = scan_clauses_and_word("αβγδε")
-    _, bounds = blur_amount(scan)
-    patch = scan.convert("L").crop(bounds)
-    mosaic = patch.reduce(5).point(lambda value: 255 * (value > 165))
-    scan.paste(mosaic.resize(patch.size, Image.Resampling.NEAREST), bounds)
-    text = read_searchable_scan(scan, draw_clauses_and_word, word="αβγδε")
+@mark_known_issue("a scribble resembles connected letters, and OCR cannot verify Arabic")
+def test_scribbled_arabic_word_is_omitted_from_an_ocr_layer():
+    scan = scan_clauses_and_word("مستأجر")
+    draw_scribble(scan, 126)
+    text = read_searchable_scan(scan, draw_clauses_and_word, word="مستأجر")
     assert text.startswith(CLAUSE[0])
-    check_known_issue("αβγδε" not in text, text)
+    check_known_issue(text.endswith("[illegible]"), text)
 
 
 @mark_known_issue("a number that Tesseract cannot read can also be an obscured one")
@@ -130,8 +122,8 @@ def test_pdf_watermark_in_lower_case_is_read(tmp_path):
     check_known_issue("Do not copy" in document["text"], document["text"])
 
 
-@mark_known_issue("prose beside a table has the drawing of a column of remarks")
-def test_pdf_prose_beside_a_table_is_not_interleaved():
+@mark_known_issue("in a scan, prose beside a table has the form of a column of remarks")
+def test_scanned_prose_beside_a_table_is_not_interleaved():
     lines = ["The tenant pays the charges on", "the right by the first day of", "each month."]
 
     def paint(canvas):
@@ -139,19 +131,9 @@ def test_pdf_prose_beside_a_table_is_not_interleaved():
         draw_lines(canvas, ["Rent", "Heat", "Water"], x=330)
         draw_lines(canvas, ["$900", "$80", "$20"], x=430)
 
-    text = convert(draw_pdf(paint))["text"]
+    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
     assert "| Heat | $80 |" in text
     check_known_issue(" ".join(lines) in " ".join(text.split()), text)
-
-
-@mark_known_issue("a handwritten value after a label has the drawing of a signature")
-def test_pdf_illegible_picture_after_a_label_has_a_warning():
-    def paint(canvas):
-        draw_lines(canvas, [*CLAUSE, "", "", "Amount:"], y=600)
-        canvas.drawImage(ImageReader(io.BytesIO(build_picture())), 140, 540, 60, 20)
-
-    document = convert(draw_pdf(paint))
-    check_known_issue(document["warnings"], document["text"])
 
 
 @mark_known_issue("covered text is found only under a shape that LibreOffice draws")
@@ -176,10 +158,10 @@ def test_pdf_large_label_with_a_narrow_gap_stays_separate():
 
 
 @mark_known_issue("the names above two signature blocks have the same drawing")
-def test_pdf_caption_without_versus_precedes_both_signature_blocks():
+def test_pdf_caption_of_other_words_precedes_both_signature_blocks():
     def paint(canvas):
-        draw_lines(canvas, ["In re ACME CORP.,", "Debtor.", "", "By: Ann", "Date: May 1"], x=72)
-        draw_lines(canvas, ["Case 24-1234", "STIPULATION", "", "By: Bob", "Date: May 2"], x=330)
+        draw_lines(canvas, ["Estate of Ann Roe,", "Deceased.", "", "By: Ann", "Date: May 1"], x=72)
+        draw_lines(canvas, ["File 24-1234", "STIPULATION", "", "By: Bob", "Date: May 2"], x=330)
 
     text = convert(draw_pdf(paint))["text"]
     check_known_issue(text.index("STIPULATION") < text.index("By: Ann"), text)
@@ -196,18 +178,6 @@ def test_pdf_name_with_a_drop_cap_is_joined():
 def test_covered_text_with_a_missing_font_before_empty_paragraphs_is_omitted():
     text = convert(build_rtf_with_box("Missing Font", "page", 2000, 6, False))["text"]
     check_known_issue(text.count("$4,100") < 12, text)
-
-
-@mark_known_issue("a scan without rules has no evidence of where a row starts")
-def test_value_above_its_label_in_a_scan_without_rules_follows_it():
-    def paint(canvas):
-        for top, label in [(700, "Term"), (652, "Notice"), (604, "Deposit")]:
-            canvas.drawString(72, top - 12, label)
-            canvas.drawString(250, top, f"First value of {label.lower()}")
-            canvas.drawString(250, top - 24, f"Second value of {label.lower()}")
-
-    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
-    check_known_issue(text.index("Notice") < text.index("First value of notice"), text)
 
 
 @mark_known_issue("a label of two capitalized lines has the drawing of two rows below a heading")

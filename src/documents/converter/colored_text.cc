@@ -57,6 +57,21 @@ bool AreAlternativeNumbers(std::string_view preceding_text, const std::string& o
                             kContinuation));
 }
 
+// Returns whether both texts are English numbers that do not combine to one, as "twenty five" does.
+bool AreAlternativeNumberWords(const std::string& old_text, const std::string& new_text) {
+  constexpr size_t kMaxNumberBytes = 32;
+  static const std::string kUnits = "one|two|three|four|five|six|seven|eight|nine";
+  static const std::string kTens = "(?:twen|thir|for|fif|six|seven|eigh|nine)ty";
+  static const std::string kNumber =
+      "(?:" + kUnits + "|ten|eleven|twelve|(?:thir|four|fif|six|seven|eigh|nine)teen|" + kTens +
+      "(?:-(?:" + kUnits + "))?)(?: \\(\\d+\\))?";
+  static const std::regex kNumbers(kNumber + " ?\\| ?" + kNumber + "[.,;]?\\s*");
+  static const std::regex kCompound(kTens + " ?\\| ?(?:" + kUnits + ")\\b.*");
+  if (std::max(old_text.size(), new_text.size()) > kMaxNumberBytes) return false;
+  const std::string numbers = old_text + '|' + new_text;
+  return std::regex_match(numbers, kNumbers) && !std::regex_match(numbers, kCompound);
+}
+
 // Adjacent texts of one color, with the white space after them.
 struct ColoredRun : ColoredText {
   size_t begin = 0, end = 0;  // Indexes of the texts.
@@ -134,8 +149,9 @@ ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {
     if (old_run.color != TextColor::kRed || new_run.color != TextColor::kOtherHue ||
         previous.color != TextColor::kPlain || next.color != TextColor::kPlain ||
         !old_run.continues_line || !new_run.continues_line ||
-        !AreAlternativeNumbers(previous.text, old_run.text, new_run.text,
-                               next.continues_line ? next.text : "")) {
+        !(AreAlternativeNumbers(previous.text, old_run.text, new_run.text,
+                                next.continues_line ? next.text : "") ||
+          (HasLowerCase(previous.text) && AreAlternativeNumberWords(old_run.text, new_run.text)))) {
       continue;
     }
     const bool is_separated = old_run.text.ends_with(' ') || new_run.text.starts_with(' ');

@@ -1,5 +1,6 @@
 #include <gmime/gmime.h>
 #include <iconv.h>
+#include <unicode/ucsdet.h>
 
 #include <algorithm>
 #include <array>
@@ -192,6 +193,27 @@ bool FitsOtherLatinCodePage(std::string_view bytes, const std::string& text) {
              });
 }
 
+// Returns whether `text` is the Western decoding of `bytes`, the usual wrong label, although their
+// trigrams are those of a Central European language or of Turkish.
+bool HasTrigramsOfOtherCodePage(std::string_view bytes, const std::string& text) {
+  // journal/bugs/latin-label-mix-up.md has the measurements. A name has too few trigrams.
+  constexpr int kMinConfidence = 40, kMinSpaceCount = 3;
+  const auto differs_in = [&](const std::string& encoding) {
+    const Result<Document> other = DecodePlainText(bytes, encoding);
+    return other && ReplaceC1Controls(other->text) != ReplaceC1Controls(text);
+  };
+  if (std::ranges::count(bytes, ' ') < kMinSpaceCount || differs_in("CP1252")) return false;
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
+  ucsdet_setText(detector.getAlias(), bytes.data(), static_cast<int32_t>(bytes.size()), &status);
+  const UCharsetMatch* match = ucsdet_detect(detector.getAlias(), &status);
+  if (!match || ucsdet_getConfidence(match, &status) < kMinConfidence) return false;
+  static const std::set<std::string> kEncodings = {"ISO-8859-2", "ISO-8859-9", "windows-1250",
+                                                   "windows-1254"};
+  const std::string encoding = ucsdet_getName(match, &status);
+  return kEncodings.contains(encoding) && differs_in(encoding);
+}
+
 bool HasImpossibleWords(const std::string& text) {
   size_t word_count = 0, impossible_count = 0;
   std::vector<gunichar> word;
@@ -216,7 +238,8 @@ bool HasImpossibleWords(const std::string& text) {
 
 bool IsMisdecoded(std::string_view bytes, const std::string& text) {
   return text.size() > bytes.size() && HasOneCharacterPerByte(bytes, text) &&
-         (HasImpossibleWords(text) || FitsOtherLatinCodePage(bytes, text));
+         (HasImpossibleWords(text) || FitsOtherLatinCodePage(bytes, text) ||
+          HasTrigramsOfOtherCodePage(bytes, text));
 }
 
 std::optional<std::string> ResolveValidUtf8(std::string_view bytes, const std::string& encoding) {

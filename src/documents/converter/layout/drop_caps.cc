@@ -108,13 +108,26 @@ std::u32string GetLeadingLetters(const std::string& text) {
   return letters;
 }
 
-// Returns whether `initial` touches `rest`, or both form a word of the dictionary or of `words`.
+// Returns whether the lines below `initial` keep the indentation of `rest`, as those of a label do.
+bool HasHangingIndent(const Word& initial, const Word& rest, std::span<const Word> words) {
+  double left = HUGE_VAL;
+  for (const Word& word : words) {
+    const double drop_em = (word.box.bottom - initial.box.bottom) / rest.font_size;
+    if (drop_em > 0.5 && drop_em < 2 && word.box.right > initial.box.left)
+      left = std::min(left, word.box.left);
+  }
+  return std::abs(left - rest.box.left) < kMinSpaceEm * rest.font_size;
+}
+
+// Returns whether `initial` touches `rest`, or both form a word of the dictionary or of `words` in
+// a paragraph without a hanging indent.
 bool HasDropCapEvidence(const Word& initial, const Word& rest, std::span<const Word> words) {
+  if (rest.box.left - initial.box.right < kMinSpaceEm * rest.font_size) return true;
+  if (HasHangingIndent(initial, rest, words)) return false;
   const std::u32string joined = GetLeadingLetters(initial.text + rest.text);
-  return rest.box.left - initial.box.right < kMinSpaceEm * rest.font_size ||
-         IsInDictionary(joined) ||
-         std::ranges::any_of(
-             words, [&](const Word& word) { return GetLeadingLetters(word.text) == joined; });
+  return IsInDictionary(joined) || std::ranges::any_of(words, [&](const Word& word) {
+           return GetLeadingLetters(word.text) == joined;
+         });
 }
 
 }  // namespace

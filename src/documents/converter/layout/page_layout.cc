@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <optional>
+#include <ranges>
 #include <regex>
 #include <tuple>
 #include <utility>
@@ -76,7 +77,10 @@ size_t CountRowsBeforeValues(std::span<const TextRow> rows) {
 // the number of `rows`. Only its words distinguish a caption from the names above the blocks.
 size_t CountCaptionRows(std::span<const TextRow> rows, const Rectangle& first_column) {
   static const std::regex kVersus(R"(-?(vs?\.?|versus|against)-?)", std::regex::icase);
-  constexpr size_t kMaxVersusBytes = 9;
+  static const std::regex kCaseLabel(
+      R"(^(in re\b|in the matter of\b|(case|index|docket|civil action) (no\b|number\b|#|\d+[-:])))",
+      std::regex::icase);
+  constexpr size_t kMaxVersusBytes = 9, kMaxCaseLabelBytes = 24;
   const auto has_left_text = [&](const TextRow& row) {
     return row[0].box.left < first_column.right;
   };
@@ -88,7 +92,9 @@ size_t CountCaptionRows(std::span<const TextRow> rows, const Rectangle& first_co
     if (text.size() <= kMaxVersusBytes && std::regex_match(text, kVersus)) {
       min_count = field_index + 2;  // The other party follows.
     } else if (std::ranges::any_of(phrases, [](std::span<const Word> phrase) {
-                 return phrase[0].text == ")" || (phrase.size() == 1 && phrase[0].text == "§");
+                 return phrase[0].text == ")" || (phrase.size() == 1 && phrase[0].text == "§") ||
+                        std::regex_search(FormatWords(phrase).substr(0, kMaxCaseLabelBytes),
+                                          kCaseLabel);
                })) {
       min_count = std::max(min_count, field_index + 1);
     } else if (has_left_text(row) && text.contains(':') && min_count > 0) {
@@ -245,6 +251,41 @@ std::vector<TextLine> OrderColumns(std::span<const TextRow> rows,
   return lines;
 }
 
+// Returns no lines unless the first or last of `intervals` has prose that is drawn apart from a
+// table in the others. A column of remarks is drawn with its rows, and the table must keep labels.
+std::vector<TextLine> OrderProseAndTable(std::span<const TextRow> rows,
+                                         std::span<const Rectangle> intervals,
+                                         std::vector<Rectangle>& open_table_columns) {
+  if (intervals.size() < 3) return {};
+  for (const bool is_prose_right : {false, true}) {
+    const double gutter_x = (is_prose_right ? intervals.back() : intervals[1]).left;
+    std::array<std::vector<Word>, 2> sides;
+    for (const Word& word : rows | std::views::join)
+      sides[word.box.left >= gutter_x].push_back(word);
+    const std::vector<Word>&prose = sides[is_prose_right], &table = sides[!is_prose_right];
+    const auto prose_range = GetDrawRange({&prose, 1}), table_range = GetDrawRange({&table, 1});
+    if (prose_range.second >= table_range.first && table_range.second >= prose_range.first)
+      continue;
+    const ColumnStatistics statistics(prose);
+    const std::vector<TextRow> table_rows = GroupRows(table);
+    const size_t labeled_count = std::ranges::count_if(table_rows, [](const TextRow& row) {
+      return EndsWithValue(row) && !IsValue(SplitRow(row, 2)[0]);
+    });
+    if (!statistics.IsProse() || !statistics.HasWrappedSentences() ||
+        statistics.sentence_count == 0 || 2 * statistics.sentence_count > statistics.row_count ||
+        labeled_count < 2 || 2 * labeled_count <= table_rows.size())
+      continue;
+    // The prose can continue the line above `rows`.
+    std::vector<TextLine> lines = OrderLines(prose, open_table_columns);
+    std::vector<TextLine> table_lines = OrderLines(table, open_table_columns);
+    const bool is_prose_first = !is_prose_right || StartsInLowerCase(GroupRows(prose)[0]);
+    lines.insert(is_prose_first ? lines.end() : lines.begin(), table_lines.begin(),
+                 table_lines.end());
+    return lines;
+  }
+  return {};
+}
+
 // Moves each label or cell that is centered between two lines beside it to the first line of their
 // paragraph. It would otherwise read as a part of that paragraph.
 void RaiseCenteredText(std::vector<TextRow>& rows) {
@@ -321,6 +362,10 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
       end = begin + CountRowsBeforeValues(block);
       if (end - begin > 1)
         block_lines = OrderColumns(block.first(end - begin), intervals, open_table_columns);
+      if (block_lines.empty()) {
+        end = begin + block.size();
+        block_lines = OrderProseAndTable(block, intervals, open_table_columns);
+      }
       if (!block_lines.empty()) break;
     }
     if (block_lines.empty()) {

@@ -197,16 +197,17 @@ std::vector<LabeledRow> FindRowsByDrawOrder(std::vector<Word*> words) {
 // The words between two rules, which can also enclose several rows.
 struct Band {
   std::span<Word*> first_column, other_columns;
+  double top = 0;  // The y of the upper rule.
 };
 
-Band SplitFirstColumn(std::span<Word*> words) {
+Band SplitFirstColumn(std::span<Word*> words, double top) {
   std::ranges::sort(words, {}, [](const Word* word) { return word->box.left; });
   size_t count = 1;
   for (const Word* rightmost = words[0];
        count < words.size() && !IsInEarlierColumn(*rightmost, *words[count], false); ++count) {
     if (words[count]->box.right > rightmost->box.right) rightmost = words[count];
   }
-  return {words.first(count), words.subspan(count)};
+  return {words.first(count), words.subspan(count), top};
 }
 
 // Reorders `words`, to which the result refers.
@@ -221,10 +222,11 @@ std::vector<Band> SplitBands(std::span<Word*> words, const PageContent& content)
   std::ranges::sort(words, {}, get_center_y);
   std::vector<Band> bands;
   auto begin = words.begin();
+  std::optional<double> top;
   for (const double y : rule_positions) {
     const auto end = std::ranges::lower_bound(begin, words.end(), y, {}, get_center_y);
-    if (y != *rule_positions.begin() && begin != end)
-      bands.push_back(SplitFirstColumn({begin, end}));
+    if (top && begin != end) bands.push_back(SplitFirstColumn({begin, end}, *top));
+    top = y;
     begin = end;
   }
   return bands;
@@ -241,14 +243,94 @@ void AddRowsByRules(PageContent& content, std::vector<LabeledRow>& rows) {
     return index < bands.size() && !bands[index].other_columns.empty();
   };
   for (size_t index = 0; index < bands.size(); ++index) {
-    const auto& [label, values] = bands[index];
+    const auto& [label, values, top] = bands[index];
     // A single band can be a title page, with centered lines around one at the left.
     if (!has_columns(index) || !(has_columns(index - 1) || has_columns(index + 1)) ||
         label.size() > kMaxLabelWordCount ||
         std::ranges::any_of(label, [&](const Word* word) { return label_words.contains(word); }))
       continue;
     LabeledRow row{{label.begin(), label.end()}, {values.begin(), values.end()}, true};
-    if (row.alignment != LabelAlignment::kOther) rows.push_back(std::move(row));
+    // The rules can be those of another column of the page, or of the tables around a clause.
+    const Rectangle box = GetBounds(row.label);
+    const bool is_below_rule = std::ranges::any_of(content.rules, [&](const Rectangle& rule) {
+      return rule.GetCenterY() == top && OverlapsHorizontally(rule, box);
+    });
+    const bool starts_clause =
+        IsListLabel(row.label[0][0].text) && CanLabelSingleLines(row.label, row.values);
+    if (row.alignment != LabelAlignment::kOther && is_below_rule && !starts_clause)
+      rows.push_back(std::move(row));
+  }
+}
+
+// The words of one baseline on each side of a gutter.
+struct SplitLine {
+  double baseline = 0;
+  std::vector<Word*> label_words, value_words;
+};
+
+// Returns the rows of `lines` if each label is at the middle of its values, and otherwise none. The
+// last line of a row then follows from its first.
+std::vector<LabeledRow> PartitionCenteredRows(std::span<const SplitLine> lines, double tolerance) {
+  std::vector<LabeledRow> rows;
+  const auto has_label = [](const SplitLine& line) { return !line.label_words.empty(); };
+  for (auto first = lines.begin(); first != lines.end();) {
+    const auto label = std::find_if(first, lines.end(), has_label);
+    if (label == lines.end()) return {};
+    const auto last = std::find_if(label, lines.end(), [&](const SplitLine& line) {
+      return std::abs(line.baseline + first->baseline - 2 * label->baseline) < tolerance;
+    });
+    if (last == lines.end() || std::any_of(label + 1, last + 1, has_label)) return {};
+    std::vector<Word*> value_words;
+    for (const SplitLine& line : std::span(first, last + 1))
+      std::ranges::copy(line.value_words, std::back_inserter(value_words));
+    if (label != first) rows.push_back({label->label_words, std::move(value_words), true});
+    first = last + 1;
+  }
+  return rows;
+}
+
+// Adds the rows of a scan's tables without rules. A label that is alone on its line, and centered
+// between two values, shows such a table.
+void AddRowsByCentering(PageContent& content, std::vector<LabeledRow>& rows) {
+  constexpr double kMaxPitchEm = 4, kToleranceEm = 0.4;
+  std::vector<Word*> words = ListWords(content);
+  if (!rows.empty() || std::ranges::any_of(words, &Word::draw_index)) return;
+  std::ranges::sort(words, {}, &Word::GetLineBaseline);
+  std::vector<std::vector<Word*>> lines;
+  for (Word* word : words) {
+    if (lines.empty() || IsBelow(*word, *lines.back()[0])) lines.emplace_back();
+    lines.back().push_back(word);
+  }
+  const auto get_bounds = [&](size_t index) { return GetBounds(GroupLines(lines[index])); };
+  for (size_t index = 1; index + 1 < lines.size(); ++index) {
+    const double font_size = lines[index][0]->font_size;
+    const double values_left = std::min(get_bounds(index - 1).left, get_bounds(index + 1).left);
+    const double gutter_x = values_left - kMinGutterEm * font_size;
+    if (get_bounds(index).right > gutter_x) continue;
+    const auto continues_table = [&](size_t other, size_t neighbor) {
+      return other < lines.size() &&
+             std::abs(get_bounds(other).bottom - get_bounds(neighbor).bottom) <
+                 kMaxPitchEm * font_size &&
+             std::ranges::none_of(
+                 lines[other],
+                 [&](const Word* word) {
+                   return word->box.left < values_left - kMinSpaceEm * font_size &&
+                          word->box.right > gutter_x;
+                 });
+    };
+    size_t begin = index, end = index + 1;
+    while (continues_table(begin - 1, begin)) --begin;
+    while (continues_table(end, end - 1)) ++end;
+    std::vector<SplitLine> table;
+    for (const std::vector<Word*>& line : std::span(lines).subspan(begin, end - begin)) {
+      SplitLine& split = table.emplace_back(line[0]->GetLineBaseline());
+      for (Word* word : line)
+        (word->box.left < gutter_x ? split.label_words : split.value_words).push_back(word);
+    }
+    std::vector<LabeledRow> table_rows = PartitionCenteredRows(table, kToleranceEm * font_size);
+    // A single label can be a heading between centered lines.
+    if (table_rows.size() > 1) std::ranges::move(table_rows, std::back_inserter(rows));
+    index = end;
   }
 }
 
@@ -296,6 +378,7 @@ RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
 bool RaiseRowLabels(PageContent& content) {
   std::vector<LabeledRow> rows = FindRowsByDrawOrder(ListWords(content));
   AddRowsByRules(content, rows);
+  AddRowsByCentering(content, rows);
   std::multiset<LabelAlignment> alignments;
   const auto shows_alignment = [](const LabeledRow& row) {
     return !CanLabelSingleLines(row.label, row.values) || StartsWithValue(row.values);

@@ -64,10 +64,42 @@ std::vector<Token> ReadTokens(std::string_view input) {
   return {};
 }
 
+constexpr int kWhite = 0xFFFFFF, kAutomaticColor = -1;
+
+// Returns the entries of the color table as 0xRRGGBB.
+std::vector<int> ReadColorTable(std::span<const Token> tokens) {
+  std::vector<int> colors;
+  int color = kAutomaticColor;
+  for (auto token = std::ranges::find(tokens, "colortbl", &Token::word);
+       token != tokens.end() && token->source != "}"; ++token) {
+    if (token->word == "red" || token->word == "green" || token->word == "blue") {
+      const int shift = token->word == "red" ? 16 : token->word == "green" ? 8 : 0;
+      color = std::max(color, 0) | (token->parameter & 0xFF) << shift;
+    }
+    for (auto count = std::ranges::count(token->source, ';'); count > 0; --count)
+      colors.push_back(std::exchange(color, kAutomaticColor));
+  }
+  return colors;
+}
+
+// Returns the entry of `colors` that the parameter of `token` selects.
+int GetColor(std::span<const int> colors, const Token& token) {
+  return static_cast<size_t>(token.parameter) < colors.size() ? colors[token.parameter]
+                                                              : kAutomaticColor;
+}
+
+// LibreOffice ignores the background "\cb", but keeps the shading "\chcbpat". A file with both
+// can give them different colors.
+bool CanRewriteBackgrounds(std::span<const Token> tokens) {
+  return std::ranges::count(tokens, "chcbpat", &Token::word) == 0;
+}
+
 class RtfRewriter {
  public:
   explicit RtfRewriter(std::vector<Token> tokens)
       : tokens_(std::move(tokens)),
+        colors_(ReadColorTable(tokens_)),
+        rewrites_backgrounds_(CanRewriteBackgrounds(tokens_)),
         has_paragraph_labels_(std::ranges::count(tokens_, "pntext", &Token::word) > 0) {}
 
   std::string RewriteDocument() {
@@ -204,6 +236,11 @@ class RtfRewriter {
     }
     if (token.IsText()) output_ += std::exchange(pending_prefix_, {});
     output_ += FormatToken(token);
+    // A white shading would hide white text in a dark cell, which Word displays.
+    if (token.word == "cb" && rewrites_backgrounds_) {
+      output_ +=
+          fmt::format("\\chcbpat{} ", GetColor(colors_, token) == kWhite ? 0 : token.parameter);
+    }
     if (token.word == "levellegal" && token.parameter != 0)
       output_ += fmt::format("\\leveljc{} ", kLegalLevelAlignment);
     if (token.word == "levelnorestart" && token.parameter != 0)
@@ -211,6 +248,8 @@ class RtfRewriter {
   }
 
   const std::vector<Token> tokens_;
+  const std::vector<int> colors_;
+  const bool rewrites_backgrounds_;
   const bool has_paragraph_labels_;
   std::string output_;
   std::string pending_label_;
@@ -220,24 +259,6 @@ class RtfRewriter {
   bool label_has_list_ = false;              // "\ls" has followed `pending_label_`.
   bool is_paragraph_open_ = false;
 };
-
-constexpr int kWhite = 0xFFFFFF, kAutomaticColor = -1;
-
-// Returns the entries of the color table as 0xRRGGBB.
-std::vector<int> ReadColorTable(std::span<const Token> tokens) {
-  std::vector<int> colors;
-  int color = kAutomaticColor;
-  for (auto token = std::ranges::find(tokens, "colortbl", &Token::word);
-       token != tokens.end() && token->source != "}"; ++token) {
-    if (token->word == "red" || token->word == "green" || token->word == "blue") {
-      const int shift = token->word == "red" ? 16 : token->word == "green" ? 8 : 0;
-      color = std::max(color, 0) | (token->parameter & 0xFF) << shift;
-    }
-    for (auto count = std::ranges::count(token->source, ';'); count > 0; --count)
-      colors.push_back(std::exchange(color, kAutomaticColor));
-  }
-  return colors;
-}
 
 // Returns the value of the shape property whose name is `tokens[0]`: {\sn NAME}{\sv VALUE}.
 std::string_view GetShapePropertyValue(std::span<const Token> tokens) {
@@ -257,13 +278,14 @@ LostBackground FindLostBackground(std::span<const Token> tokens) {
   static const std::set<std::string_view> kPatternWords = {
       "chshdng", "clshdng", "clshdngraw", "dpfillpat", "shading", "trshdng", "tscellpct"};
   const std::vector<int> colors = ReadColorTable(tokens);
+  const bool rewrites_backgrounds = CanRewriteBackgrounds(tokens);
   std::set<int> text_colors, shading_colors;
   bool has_white_fill = false;
   LostBackground result = LostBackground::kNone;
   for (size_t index = 0; index < tokens.size(); ++index) {
     const Token& token = tokens[index];
-    const int color = static_cast<size_t>(token.parameter) < colors.size() ? colors[token.parameter]
-                                                                           : kAutomaticColor;
+    const int color = GetColor(colors, token);
+    if (token.word == "cb" && color != kWhite && rewrites_backgrounds) continue;
     if (token.word == "cf") text_colors.insert(color);
     if (token.word == "cbpat" || token.word == "chcbpat" || token.word == "clcbpat")
       shading_colors.insert(color);

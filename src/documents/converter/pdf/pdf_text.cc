@@ -16,6 +16,7 @@
 #include <chrono>
 #include <cmath>
 #include <future>
+#include <regex>
 
 #include "documents/converter/equations.h"
 #include "documents/converter/formats.h"
@@ -25,6 +26,7 @@
 #include "documents/converter/pdf/pdf_lettering.h"
 #include "documents/converter/pdf/pdf_ocr_layer.h"
 #include "documents/converter/pdf/pdf_words.h"
+#include "documents/converter/symbol_fonts.h"
 
 namespace seqsplit {
 namespace {
@@ -169,9 +171,10 @@ class PageReader {
 
 struct PagePictures {
   bool has_large = false;
-  bool has_small = false;   // In the body of the page, where it can be a stamp or a pasted amount.
-  bool has_icon = false;    // In a line of text, where it can be a check mark.
-  bool has_inline = false;  // A small one is a part of a sentence, such as a handwritten amount.
+  bool has_small = false;  // In the body of the page, where it can be a stamp or a pasted amount.
+  bool has_icon = false;   // In a line of text, where it can be a check mark.
+  bool has_inline =
+      false;  // A small one is a part of a sentence or a field, such as a handwritten amount.
 };
 
 // Returns whether `box` is between two words of a line, or beside a currency sign.
@@ -188,6 +191,26 @@ bool IsInsideSentence(const Rectangle& box, std::span<const PdfGlyph> glyphs) {
     (glyph.x < box.left ? follows_word : precedes_word) |= u_isalnum(code) != 0;
   }
   return follows_word && precedes_word;
+}
+
+// Returns whether `box` follows a label with a colon, other than that of a signature.
+bool IsFieldValue(const Rectangle& box, std::span<const PdfGlyph> glyphs) {
+  constexpr double kMaxGapEm = 10;
+  constexpr size_t kMaxLabelLength = 40;
+  static const std::regex kSignatureLabel("sign|initials|witness|seal|(by|per):$",
+                                          std::regex::icase);
+  std::u32string label;
+  double gap_em = HUGE_VAL;
+  for (const PdfGlyph& glyph : glyphs) {
+    if (glyph.y < box.top || glyph.y > box.bottom + glyph.font_size / 2 || glyph.x > box.left ||
+        glyph.text == U" " || glyph.text == U"_")
+      continue;
+    label += glyph.text;
+    gap_em = (box.left - glyph.x) / glyph.font_size;
+  }
+  label.erase(0, label.size() - std::min(label.size(), kMaxLabelLength));
+  return gap_em < kMaxGapEm && label.ends_with(U':') &&
+         !std::regex_search(ConvertToUtf8(label), kSignatureLabel);
 }
 
 // On a page of text, a picture that an earlier page had is a letterhead, as is a small one near the
@@ -216,7 +239,8 @@ PagePictures ClassifyPictures(const PdfDrawing& drawing, std::set<int>& seen_ima
       pictures.has_small =
           pictures.has_small || is_in_body || std::ranges::any_of(drawing.glyphs, is_in_line);
       pictures.has_inline =
-          pictures.has_inline || (is_in_body && IsInsideSentence(box, drawing.glyphs));
+          pictures.has_inline || (is_in_body && (IsInsideSentence(box, drawing.glyphs) ||
+                                                 IsFieldValue(box, drawing.glyphs)));
     } else {
       pictures.has_icon = pictures.has_icon || std::ranges::any_of(drawing.glyphs, is_in_line);
     }

@@ -96,6 +96,7 @@ TEST(ConstrainedSamplingTest, LanguageOfASentenceDecidesWhetherAnIntegerContinue
            {"Die Fläche beträgt 1.250 m².", "1250"},
            {"La superficie es de 1.250 m². What is the area?", "1250"},
            {"Het perceel is 1.250 m² groot.\n\"1.250\" means 1250.", "1250"},
+           {"to be brief<|end_of_role|>Het perceel is 1.250 m² groot.", "1250"},
            {"The Los Angeles parcel of de Vries has 1.250 acres.", "1"},
            {"Área de 1.250 ha por $2,100.50", "1"},
            {"Der Zins ist 1.250 %.", "1"}}) {

@@ -74,14 +74,15 @@ bool HasPointGroups(std::string_view number) {
   return groups.empty();
 }
 
-// Returns the sentence or line around `number`, a view of `text`, within a fixed distance.
+// Returns the sentence or line around `number`, a view of `text`, within a fixed distance. A
+// control token, such as "<|end_of_role|>", ends it too.
 std::string_view FindSentence(std::string_view text, std::string_view number) {
   constexpr size_t kMaxContextByteCount = 120;
   std::string_view before(text.begin(), number.begin());
   before.remove_prefix(before.size() - std::min(before.size(), kMaxContextByteCount));
   std::string_view after =
       std::string_view(number.end(), text.end()).substr(0, kMaxContextByteCount);
-  for (const std::string_view terminator : {"\n", ". ", "? "}) {
+  for (const std::string_view terminator : {"\n", ". ", "? ", "|>", "<|"}) {
     if (const size_t offset = before.rfind(terminator); offset != std::string_view::npos)
       before.remove_prefix(offset + terminator.size());
     after = after.substr(0, after.find(terminator));
@@ -103,7 +104,7 @@ bool IsInDecimalCommaLanguage(std::string_view sentence) {
       "ist", "la",  "mit", "og",  "sind", "tem", "um", "uma", "una", "und", "von"};
   bool has_other_word = false;
   for (std::string_view rest = sentence; !rest.empty();) {
-    const std::string_view word = rest.substr(0, rest.find(' '));
+    const std::string_view word = rest.substr(0, rest.find_first_of(" \t\"(>"));
     rest.remove_prefix(std::min(word.size() + 1, rest.size()));
     if (kEnglishWords.contains(word)) return false;
     const bool has_accent = word.contains('\xC3') && !word.contains("×") && !word.contains("÷");

@@ -22,3 +22,10 @@ The property test's first run also found that "[7］" ended `compare` with an ex
 In a text that 0.3.0 converted, typed notation cannot be told from real notation, and its added spaces stay, until the file is uploaded again.
 
 **Tests.** `tests/comparison/test_notation.py`, `src/citations/tracked_changes_test.cc`.
+
+## A typed comment in a text file
+
+An earlier bug's script attaches a `.txt` file with a typed "[comment by Ana: ...]", and requires that a quotation of it is not confirmed. It fails since this fix, and stays so.
+A text file has no comments: its reader sees those words, as in a Word file's typed text, so their `origin` is `document`. Treating them as a comment would again hide them from `compare`.
+The script's purpose holds for real comments, which `test_only_a_real_comment_has_that_origin` shows with both kinds of file.
+`tests/documents/test_documents_notation.py` puts the notation in the fields of PDF, HTML, mail, RTF and ODT too.

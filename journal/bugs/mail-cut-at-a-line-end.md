@@ -15,3 +15,5 @@
 **Cost.** A complete mail without a signature that ends with a sentence without a full stop can have the warning. [A signature prevents it](signed-mail-seemed-cut.md).
 
 **Tests.** The tests of cut mail in `tests/documents/test_documents_mail.py`.
+
+**Failed attempt.** A warning for every mail that ends with a sentence and has no signature passed the expected failure. It also warned for five complete mails of the tests, and was undone.

@@ -67,3 +67,8 @@ Disclosed words on synthetic pages in three fonts with bold and italic words, cl
 **Still open.** Arabic and Indic letters are connected in print. A Latin word stays if OCR still finds two thirds of its letters.
 
 **Test.** `test_word_under_a_fine_mosaic_or_a_scribble_is_omitted`.
+
+## A number that Tesseract cannot read
+
+**Failed attempt.** With the tests for mosaics and scribbles, a printed number was kept unless OCR confidently read another. The expected failure and all other tests passed.
+But of 108 numbers under a thin zigzag, 41 were then disclosed instead of 6, and of 36 edited ones on a fax, 5 instead of none. It was undone.

@@ -21,3 +21,5 @@ Any other curve over three letters gets the warning. A long line deletes text if
 
 **Failed attempt.** A long line deleted its text if no other line, fill or picture was within 144 points, since a chart has axes or bars. The expected failure passed.
 But `test_pdf_drawing_across_a_label_deletes_nothing[grid_line]` then deleted "Revenue 5,000": a stray rule across a figure is also alone. A false deletion misleads as much as a missed one, so this was undone.
+
+A wave that starts and ends with capitalised words was tried as a deletion too. It deleted "John Smith" under a signature of that width (`test_name_under_a_wavy_signature_is_current`), and was undone.

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, read_prompt
+from document_support import build_annotated_docx, convert
 from local_cluster import LocalCluster, run_seqsplit, wait_until
 from mock_node import DONE, run_mock_nodes
 
@@ -146,6 +147,16 @@ def test_comments_and_quote_markers_are_not_document_text(node, answer, expected
     citation = find_citation(node, [text], answer)
     assert [location["origin"] for location in citation["locations"]] == expected_origins
     assert bool(citation["match"]) == (expected_origins == ["document"])
+
+
+@pytest.mark.parametrize(
+    ("build_file", "origin"), [(build_annotated_docx, "comment"), (str.encode, "document")]
+)
+def test_only_a_real_comment_has_that_origin(node, build_file, origin):
+    text = f"{FILLER}The fee is due in May [comment by Ana: Say payable on demand.]"
+    citation = find_citation(node, [convert(build_file(text))["text"]], "It is “payable on demand”")
+    assert [location["origin"] for location in citation["locations"]] == [origin]
+    assert bool(citation["match"]) == (origin == "document")
 
 
 def test_amount_with_a_tracked_change_of_its_number_is_found(node):

@@ -12,7 +12,7 @@ from document_support import (
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
-from documents.test_documents_pdf_cells import build_gapped_row_pdf
+from documents.test_documents_pdf_cells import build_gapped_row_pdf, draw_wave
 from documents.test_documents_pdf_drawing import CLAUSE, draw_lines
 from documents.test_documents_pdf_layout import (
     draw_drop_cap,
@@ -187,3 +187,25 @@ def test_text_above_a_label_of_two_lines_in_a_pdf_follows_it():
     assert "without a label" in str(document["warnings"])
     text = document["text"]
     check_known_issue(text.index("Notice") < text.index("Jane Roe"), text)
+
+
+@mark_known_issue("a signature across a name has the same drawing")
+def test_capitalized_words_under_a_wavy_line_are_deleted():
+    def paint(canvas):
+        canvas.drawString(72, 700, "Late Fees")
+        draw_wave(canvas, [9] * 6)
+
+    document = convert(draw_pdf(paint))
+    assert document["warnings"]
+    check_known_issue("[deleted:" in document["text"], document["text"])
+
+
+@mark_known_issue("text that is hidden from a reader has the same contrast")
+def test_text_of_five_percent_opacity_is_read():
+    def paint(canvas):
+        draw_lines(canvas, CLAUSE)
+        canvas.setFillGray(0, alpha=0.05)
+        canvas.drawString(100, 300, "VOID")
+
+    document = convert(draw_pdf(paint))
+    check_known_issue("VOID" in document["text"], document["warnings"])

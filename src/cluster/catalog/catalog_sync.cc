@@ -42,10 +42,14 @@ void CatalogSync::HandleTick() {
 
 void CatalogSync::DetectRetirement() {
   const uint64_t retired_digest = context_.storage_set.GetRetiredDigest();
-  if (context_.storage_set.GetSlot() == 0 ||
-      context_.store.GetStatus().state().retired_digest() == retired_digest)
+  if (context_.storage_set.GetSlot() == 0) return;
+  if (context_.store.GetStatus().state().retired_digest() == retired_digest) {
+    if (!context_.storage_set.IsJoint())
+      blob_commit_machine_count_ = context_.storage_set.GetBlobCommitMachineCount();
     return;
-  context_.store.MarkUnrestored(retired_digest, context_.storage_set.FindHandover());
+  }
+  context_.store.MarkUnrestored(retired_digest, context_.storage_set.FindHandover(),
+                                blob_commit_machine_count_);
   restoration_id_ = 0;
   for (auto& [node, peer] : peers_) peer.request_id.reset();
 }

@@ -105,6 +105,7 @@ class CatalogSync {
   std::map<NodeId, Peer> peers_;
   uint64_t restoration_id_ = 0;  // Not 0 during the second round.
   Instant restoration_start_time_;
+  int blob_commit_machine_count_ = kCommitMachineCount;  // Of the latest set that was not joint.
 };
 
 }  // namespace seqsplit

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace seqsplit {
 namespace {
@@ -14,6 +15,10 @@ void SelectFounder(StorageNodes& nodes, const ClusterView& view) {
   }
 }
 
+uint64_t AddRetiredNode(uint64_t retired_digest, const NodeId& node) {
+  return XXH3_64bits_withSeed(node.data(), node.size(), retired_digest);
+}
+
 }  // namespace
 
 wire::Configuration BuildNextConfiguration(const wire::Configuration& current) {
@@ -22,10 +27,24 @@ wire::Configuration BuildNextConfiguration(const wire::Configuration& current) {
   for (const wire::StorageNode& previous : current.previous_nodes()) {
     const NodeId& node = previous.node_id();
     if (FindStorageNode(current.nodes(), node) != nullptr) continue;
-    next.set_retired_digest(XXH3_64bits_withSeed(node.data(), node.size(), next.retired_digest()));
+    next.set_retired_digest(AddRetiredNode(next.retired_digest(), node));
   }
   next.clear_previous_nodes();
   return next;
+}
+
+std::optional<int> CountRetirements(const wire::Configuration& configuration,
+                                    uint64_t retired_digest, int max_count) {
+  std::vector<NodeId> nodes;
+  for (const NodeId& node : configuration.excluded_nodes()) {
+    if (FindStorageNode(configuration.previous_nodes(), node) == nullptr) nodes.push_back(node);
+  }
+  for (int count = 0; count <= std::min<int64_t>(max_count, std::ssize(nodes)); ++count) {
+    if (std::accumulate(nodes.end() - count, nodes.end(), retired_digest, AddRetiredNode) ==
+        configuration.retired_digest())
+      return count;
+  }
+  return std::nullopt;
 }
 
 Result<wire::Configuration> BuildJointConfiguration(const wire::Configuration& current,

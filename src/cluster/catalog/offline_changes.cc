@@ -22,6 +22,7 @@ void MarkStoreAsCopy(wire::StoreState& state) {
   voter.mutable_copied_position()->set_disk_id(state.disk_id());
   voter.mutable_copied_position()->set_version(state.version());
   voter.set_needs_catch_up(true);
+  voter.clear_last_restored_state();
   state.set_is_copy(true);
   state.clear_disk_id();
   state.clear_is_restored();

@@ -167,6 +167,7 @@ void LocalStore::MarkRolledBack(uint64_t new_disk_id) {
   status_.mutable_state()->set_has_lost_writes(true);
   status_.mutable_state()->set_is_restored(false);
   voter_.clear_was_restored_before_handover();
+  voter_.clear_last_restored_state();
   voter_.set_needs_catch_up(true);
   voter_.set_lacks_key_votes(true);
   is_replacement_ = true;
@@ -213,12 +214,18 @@ void LocalStore::MarkRestored() {
   is_replacement_ = false;
   status_.mutable_state()->set_is_restored(true);
   voter_.clear_unrepaired_removal_count();
+  voter_.clear_last_restored_state();
   voter_.clear_was_restored_before_handover();
   PublishStatus();
 }
 
-void LocalStore::MarkUnrestored(uint64_t retired_digest, const wire::Handover* handover) {
+void LocalStore::MarkUnrestored(uint64_t retired_digest, const wire::Handover* handover,
+                                int blob_commit_machine_count) {
   const wire::StoreState& state = status_.state();
+  if (state.is_restored()) {
+    voter_.mutable_last_restored_state()->set_retired_digest(state.retired_digest());
+    voter_.mutable_last_restored_state()->set_blob_commit_machine_count(blob_commit_machine_count);
+  }
   voter_.set_was_restored_before_handover(handover != nullptr && state.is_restored() &&
                                           state.retired_digest() ==
                                               handover->previous_retired_digest());

@@ -53,8 +53,10 @@ class LocalStore {
   void MarkKeyVotesRestored();
   void MarkKeyVotesPresent();
   void MarkRestored();
-  // `handover` is that of the node that has retired, or null.
-  void MarkUnrestored(uint64_t retired_digest, const wire::Handover* handover);
+  // `handover` is that of the node that has retired, or null. `blob_commit_machine_count` is that
+  // of the configuration before it.
+  void MarkUnrestored(uint64_t retired_digest, const wire::Handover* handover,
+                      int blob_commit_machine_count);
 
   // Also clears the acceptor state.
   void SetConfiguration(const wire::Configuration& configuration);

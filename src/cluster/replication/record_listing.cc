@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "cluster/catalog/configuration_change.h"
 #include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
 
@@ -94,12 +95,7 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
   if (!has_all_replies && elapsed_time < kSingleStragglerTimeout) return std::nullopt;
 
   std::vector<NodeId> missing_nodes = ListMissingNodes();
-  const int commit_machine_count = IsBlobPrincipal(request_.principal())
-                                       ? context_.storage_set.GetBlobCommitMachineCount()
-                                       : kCommitMachineCount;
-  const bool is_complete =
-      std::ssize(missing_nodes) <
-      std::min<int64_t>(commit_machine_count, std::ssize(context_.storage_set.GetMembers()));
+  const bool is_complete = IsComplete(missing_nodes);
   const bool has_required_replies = is_complete || HasRequiredReplies(missing_nodes);
   if (!position_id.empty() && has_required_replies) {
     if (is_complete) return std::unexpected(MakeNotFoundError(position_id));
@@ -143,6 +139,34 @@ std::vector<NodeId> RecordListing::ListMissingNodes() const {
     }
   }
   return missing_nodes;
+}
+
+bool RecordListing::IsComplete(const std::vector<NodeId>& missing_nodes) const {
+  const StorageSet& storage_set = context_.storage_set;
+  const bool is_blob_list = IsBlobPrincipal(request_.principal());
+  const int64_t copy_count = std::min<int64_t>(
+      is_blob_list ? storage_set.GetBlobCommitMachineCount() : kCommitMachineCount,
+      std::ssize(storage_set.GetMembers()));
+  int64_t missing_count = std::ssize(missing_nodes);
+  if (missing_count < copy_count || !is_blob_list) return missing_count < copy_count;
+  // After a removal, no store is restored until every member has reported. Each still has all its
+  // own copies, so only the removed nodes are missing in its place.
+  int64_t remaining_copy_count = copy_count;
+  for (const NodeId& node : missing_nodes) {
+    const auto reply = broadcast_->GetReplies().find(node);
+    if (reply == broadcast_->GetReplies().end() ||
+        !reply->second.list_reply().has_last_restored_state() ||
+        !context_.directory.GetStatus(node).is_verified())
+      continue;
+    const wire::RestoredState& state = reply->second.list_reply().last_restored_state();
+    const std::optional<int> retirement_count =
+        CountRetirements(storage_set.GetConfiguration(), state.retired_digest(), kReplicaCount - 1);
+    if (retirement_count.value_or(0) == 0) continue;
+    --missing_count;
+    remaining_copy_count = std::min<int64_t>(remaining_copy_count,
+                                             state.blob_commit_machine_count() - *retirement_count);
+  }
+  return missing_count < remaining_copy_count;
 }
 
 bool RecordListing::IsAwaited(const NodeId& node) const {

@@ -36,6 +36,8 @@ class RecordListing {
   // Requests the page, and returns true, if a reply has the cursor's position.
   bool ApplyCursorPosition();
   std::vector<NodeId> ListMissingNodes() const;
+  // True if the replies have every committed record.
+  bool IsComplete(const std::vector<NodeId>& missing_nodes) const;
   bool IsAwaited(const NodeId& node) const;
   bool HasRequiredReplies(const std::vector<NodeId>& missing_nodes) const;
   // Sets `next_cursor` to the position up to which every reply has its sender's records.

@@ -35,6 +35,7 @@ void AddListedMetadata(StoreEvent event, wire::ListReply& reply) {
   records.Swap(reply.mutable_records());
   if (!event.status) {
     reply.set_is_complete(false);
+    reply.clear_last_restored_state();
     reply.clear_next_cursor();
     return;
   }
@@ -259,6 +260,9 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   wire::ReplicationMessage message;
   wire::ListReply& reply = *message.mutable_list_reply();
   reply.set_is_complete(context_.directory.IsRestored(context_.view.self));
+  if (const wire::VoterState& voter = context_.store.GetVoterState();
+      voter.has_last_restored_state() && context_.store.GetStatus().is_verified())
+    *reply.mutable_last_restored_state() = voter.last_restored_state();
   for (const auto& [node, member] : context_.view.nodes) {
     if (member.is_reachable) reply.add_reachable_nodes(node);
   }

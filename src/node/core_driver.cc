@@ -133,8 +133,12 @@ void CoreDriver::SynchronizeMembers() {
       BuildPeerTrust(dependencies_.settings.secret, dependencies_.state_file.GetState());
   trust.has_lease = core_.HasLease();
   trust.reported_removals = ListCatalogRemovals(core_);
-  trust.predecessor_tokens =
-      ParsePredecessorTokens(core_.ListRegistryEntries(std::string(kPredecessorKeyPrefix)));
+  // A merge of the cluster's own archive lists it as a predecessor. A joining node can have that
+  // entry before it knows its cluster's ID.
+  if (trust.cluster_id != 0) {
+    trust.predecessor_tokens =
+        ParsePredecessorTokens(core_.ListRegistryEntries(std::string(kPredecessorKeyPrefix)));
+  }
   trust.activated_protocol_version = ReadActivatedProtocolVersion(core_);
   for (const auto& [id, enrolment] :
        ParseEnrolments(core_.ListRegistryEntries(std::string(kEnrolmentKeyPrefix)))) {

@@ -334,11 +334,52 @@ Awaitable<ApiStatus> ContinueConversation(RequestContext& context, std::string r
   co_return co_await InheritStoredFiles(context, *record->header);
 }
 
+// For a request that cannot be parsed: if the cause is a deleted file, and the same request has
+// stored its responses under its Idempotency-Key, delivers those. Otherwise fails with `error`.
+RouteResult RepeatStoredAnswer(RequestContext& context, ApiError error, bool is_chat) {
+  const std::string key = context.GetRequest().GetHeader("idempotency-key");
+  if (error.status != 404 || key.empty() || !IsValidIdempotencyKey(key))
+    co_return std::unexpected(error);
+  bool is_streamed = false;
+  json choice_count;
+  const std::string fingerprint = co_await context.RunOnWorker([&] {
+    ApiResult<json> body = context.ParseBody();
+    if (!body) return std::string();
+    is_streamed = body->value("stream", json()) == true;
+    choice_count = body->value("n", json());
+    return ComputeRequestIdentity(context.GetRequest().path, *std::move(body), context.body,
+                                  /*template_uses_effort=*/false)
+        .fingerprint;
+  });
+  if (fingerprint.empty()) co_return std::unexpected(error);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string record_key, co_await SelectRecordKey(context));
+  const int call_count = choice_count.is_number() ? std::max(choice_count.get<int>(), 1) : 1;
+  std::vector<ClientCall> calls;
+  bool is_background = false;
+  while (std::ssize(calls) < call_count) {
+    const std::string choice_key = GetChoiceKey(record_key, calls.size());
+    const ApiResult<RecordRead> record =
+        co_await context.ReadRecord("", choice_key, /*is_header_only=*/true);
+    if (!record) co_return std::unexpected(record.error().status == 404 ? error : record.error());
+    const RecordMetadata metadata = DecodeRecordMetadata(record->header->api_metadata());
+    if (metadata.request_fingerprint != fingerprint) co_return std::unexpected(error);
+    is_background = metadata.is_background;
+    context.id = record->header->response_id();
+    calls.emplace_back(ResumeCall{context.id, context.principal.GetRecordOwner()});
+  }
+  if (!context.deadline->StopTimer()) co_return MakePreparationRefusal();
+  ChatFormat chat_format({.choice_count = call_count});
+  ResponsesFormat responses_format;
+  AnswerFormat& format = is_chat ? static_cast<AnswerFormat&>(chat_format) : responses_format;
+  if (is_background && !is_streamed) co_return co_await ReadAnswer(context, format);
+  co_return co_await DeliverAnswers(context, std::move(calls), format, is_streamed);
+}
+
 RouteResult CreateChatCompletion(RequestContext& context) {
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
-                               co_await ParseRequest(context, ParseChatRequest));
-  ChatFormat format({.choice_count = request.choice_count});
-  co_return co_await GenerateAnswer(context, std::move(request), format);
+  ApiResult<GenerationRequest> request = co_await ParseRequest(context, ParseChatRequest);
+  if (!request) co_return co_await RepeatStoredAnswer(context, request.error(), /*is_chat=*/true);
+  ChatFormat format({.choice_count = request->choice_count});
+  co_return co_await GenerateAnswer(context, *std::move(request), format);
 }
 
 RouteResult CreateTextCompletion(RequestContext& context) {
@@ -362,8 +403,10 @@ RouteResult ResumeStream(RequestContext& context) {
 
 RouteResult CreateResponse(RequestContext& context) {
   std::optional<FileSearchTool> file_search;
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(GenerationRequest request,
-                               co_await ParseRequest(context, ParseResponsesRequest, &file_search));
+  ApiResult<GenerationRequest> parsed =
+      co_await ParseRequest(context, ParseResponsesRequest, &file_search);
+  if (!parsed) co_return co_await RepeatStoredAnswer(context, parsed.error(), /*is_chat=*/false);
+  GenerationRequest& request = *parsed;
   if (const auto& previous_id = request.metadata.previous_response_id) {
     const ApiStatus status = co_await ContinueConversation(context, *previous_id, request);
     if (!status) co_return std::unexpected(status.error());

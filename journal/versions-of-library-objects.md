@@ -37,6 +37,8 @@ A replacement is two requests, so the test now accepts two versions of a synced 
 A tester of the finished design found seven more bugs. They are in the files of the bugs whose fixes they concern:
 [merges](bugs/merge-undid-library-changes.md), [backups](bugs/backup-lost-edited-objects.md), [outages](bugs/changes-undone-after-an-outage.md), [copies](bugs/deleted-file-survived-in-a-copy.md) and [concurrent edits](bugs/concurrent-edits-of-a-table.md).
 
+A file was at first hidden by its successor's manifest, which [caused six bugs](bugs/replaced-file-depended-on-its-successor.md). It now says so in its own.
+
 ## A rolling upgrade
 
 Five nodes of 0.3.0 were upgraded in turn, with 41 random changes through all nodes after each. Every node agreed with the model after each step, until a backup's hold made the old nodes list a replaced file.
@@ -52,9 +54,6 @@ That first run failed there. A second one, which used only upgraded nodes after 
 
 ## Limits
 
-- The markers of edits that 0.3.0 made name no successor, so its survivors and archives can still erase an edited object.
-- While a backup's hold lasts, a node of 0.3.0 lists both versions of a replaced file.
+- The markers of edits that 0.3.0 made name no successor, so they are [ambiguous](bugs/released-survivor-erased-edited-objects.md).
 - A node of 0.3.0 reports a table's revision without the restore version, and checks no `expected_revision`.
-- A file's deletion covers one owner. A merge keeps a copy that the old cluster attached to another matter, and the new cluster's replacement of a file that the old one deleted.
-- If the old cluster erased a matter, and the new one changed the attributes of one of its files, a merge leaves that file listed as damaged.
 - A lost part is found when it is read: a file's text by each node's index, and its bytes by a download.

@@ -518,3 +518,14 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A stored context was neither used nor replaced after a new table](stored-context-outlived-its-table.md)
 - [A worker never converted wrong weights again](worker-kept-wrong-weights.md)
 - [Workers made good requests fail with 413](worker-limits-refused-good-requests.md)
+- [Each update of a file's attributes left a record](attribute-updates-left-records.md)
+- [A join stopped every member after a merge of the cluster's own archive](join-after-a-merge-stopped-the-cluster.md)
+- [A keyed repeat got 404 after its file's deletion](keyed-repeat-after-a-deleted-file.md)
+- [A merge kept a copy of a deleted file, and left an erased one damaged](merge-kept-copies-and-damaged-files.md)
+- [A merged expiry erased a matter that was in use](merged-expiry-erased-a-matter-in-use.md)
+- [Two nodes ordered a matter's files differently](nodes-ordered-files-differently.md)
+- [A survivor of release 0.3.0 erased the tables and checklists that it had edited](released-survivor-erased-edited-objects.md)
+- [A removal without a handover stopped file edits while another node was off](removal-stopped-file-edits.md)
+- [A repeated upload or attachment reverted a file's attributes](repeats-reverted-attributes.md)
+- [A replaced file was hidden only by its successor](replaced-file-depended-on-its-successor.md)
+- [A restore printed an admin key without admin rights](restore-printed-a-key-without-rights.md)

@@ -15,7 +15,11 @@ Nodes of 0.3.0 carry both entries and ignore them. The flag also covers the unde
 
 **The erased records.** Between histories a marker reached up to the latest time that any clock had ever shown. Now it reaches up to its writer's wall clock, and beyond that only as far as cluster time agrees. The latter still covers restored records from a clock that was ahead.
 
-**Still open.** If a clock was ever ahead, and the predecessor was off while its successor ran, the predecessor's later records precede the marker by both measures. A fix needs the time at which each record entered the successor, in its metadata.
-A generation that a whole majority lost in an unnoticed rollback leaves no trace.
+That still erased the later records of a predecessor that was off while its successor ran, because its cluster time was behind. Restores and merges now store, for each cluster, the time of the latest record in their inputs, and a marker states that time in place of its own.
+A time in each record's metadata was the first idea, but one entry for each cluster needs no new field. The cost: a record of a clock that was ahead outlasts a deletion that preceded its merge. A cluster that 0.3.0 restored lacks the entries, and keeps the earlier rule.
 
-**Tests.** `EmptyIdCoversAGenerationThatHungDisksHaveLost`, `MarkerOfATrialRestoreKeepsLaterRecordsAfterAClockWasAhead`, and the expected failure `test_merged_bulk_deletion_keeps_later_records_of_a_predecessor_that_was_off`.
+**A related lead.** A merge took over the latest time of its source's clocks, which with a jump of cluster time expires the cluster's own records. An input's time now counts only up to now, or up to its latest record.
+
+**Still open.** A generation that a whole majority lost in an unnoticed rollback leaves no trace.
+
+**Tests.** `EmptyIdCoversAGenerationThatHungDisksHaveLost`, `MarkerOfATrialRestoreKeepsLaterRecordsAfterAClockWasAhead`, and `MarkerKeepsLaterRecordsOfAPredecessorThatWasOff`.

@@ -9,8 +9,6 @@ Letting the later of two duplicates delete itself was rejected, because both can
 
 **Cost.** Such an upload takes two ordered catalog changes, except from `sync`, which deletes its own duplicates. The SDK no longer retries a plain upload whose write failed.
 
-**Open.** The SDK also repeats a request after a lost connection, which only a key makes harmless. The rerun with a paused node still left two files in 1 of 12 pauses. The cause was not traced; a write that fails after its manifest, and is completed later, would explain it.
-
 **Tests.** `test_overlapping_uploads_to_one_path_store_one_file` and `test_repeat_with_an_idempotency_key_returns_the_first_object`.
 
 ## A repeat undid later changes
@@ -19,3 +17,15 @@ The tester of the clients' fixes found that a keyed repeat of a batch or matter 
 Now a stored batch is returned at once, a keyed creation of a matter with files ends by storing a batch that marks it complete, and an upload does not merge its attributes into the file that has its key.
 The cost is one more write for such a matter. The repeat of a request that failed before its end still attaches all files.
 Tests: `test_repeat_with_an_idempotency_key_undoes_no_change` and `test_repeated_upload_with_an_idempotency_key_keeps_updated_attributes`.
+
+## A paused node, and the SDK's retries
+
+The load tester's script still found two files in 1 of 12 pauses, and later ran into its timeout of 240 s. The timeout was the lock: each of its 12 repeats waited 15 s. By reading, the second file came from an attempt that failed after its manifest, and was completed later.
+The lock now has the file's ID, and keeps it after a failure, so all attempts write one file. That made the deletion of duplicates unnecessary, and allows a takeover after 3 s. An overlapped upload leaves a second blob until the file's deletion.
+
+OpenAI's SDKs mark a retry with `x-stainless-retry-count`. Without a key or a path, such an upload returns the person's equal file of the last 11 minutes. Such a creation of a matter gets a final 409 that names the equal one:
+returning it could put two programs' files into one matter. The cost is that a retry after a refusal also finds an equal object that was created on purpose.
+
+Nodes disagreed about an unconfirmed upload until their hourly reload. They now list the file of another node's lasting write again, at doubling intervals.
+
+Tests: `test_upload_that_is_repeated_while_its_node_is_paused_is_stored_once`, `test_upload_that_the_sdk_repeats_after_a_lost_reply_is_stored_once` and `test_matter_that_the_sdk_repeats_after_a_lost_reply_is_created_once`.

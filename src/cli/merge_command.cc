@@ -68,10 +68,17 @@ Status MergeIntoCluster(const RestoreOptions& options, const ClusterEndpoints& e
                             options.OpenInputs(temporary_directory));
   int record_count = 0;
   BatchMerged total;
-  SEQSPLIT_RETURN_IF_ERROR(inputs->VisitBatches([&](const wire::MergeBatch& batch) -> Status {
+  std::set<std::string> kept_ids;  // Of the records of blobs that outlast an ambiguous marker.
+  SEQSPLIT_RETURN_IF_ERROR(inputs->VisitBatches([&](wire::MergeBatch batch) -> Status {
+    auto& entries = *batch.mutable_entries();
+    const auto is_kept = [&](const auto& entry) { return kept_ids.contains(entry.key()); };
+    entries.erase(std::remove_if(entries.begin(), entries.end(), is_kept), entries.end());
     SEQSPLIT_ASSIGN_OR_RETURN(const json reply, SendBatch(endpoints, batch));
+    kept_ids.merge(reply.value("kept_record_ids", std::set<std::string>()));
     const auto omitted_ids = reply.value("omitted_record_ids", std::vector<std::string>());
     for (const std::string& id : omitted_ids) inputs->ReportOmittedRecord(id);
+    for (const std::string& warning : reply.value("warnings", std::vector<std::string>()))
+      inputs->ReportWarning(warning);
     record_count += batch.records_size() - static_cast<int>(omitted_ids.size());
     total.written_count += reply.value("written_count", 0);
     total.erased_count += reply.value("erased_count", 0);

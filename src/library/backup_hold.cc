@@ -37,6 +37,12 @@ Status RenewBackupHold(ClusterClient& client, bool is_first_page) {
   });
 }
 
+Result<bool> QueryBackupHold(ClusterClient& client) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
+                            client.RunCall<RegistryRead>(ReadRegistryCall{kHoldKey}));
+  return HasBackupHold([&](const std::string&) { return read.entries; }, read.cluster_time_ms);
+}
+
 bool HasBackupHold(const RegistryReader& read_registry, int64_t cluster_time_ms) {
   const std::string expiry = ReadExactValue(read_registry, kHoldKey);
   return !expiry.empty() && cluster_time_ms < std::stoll(expiry);

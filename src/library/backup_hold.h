@@ -13,6 +13,9 @@ Status RenewBackupHold(ClusterClient& client, bool is_first_page);
 
 bool HasBackupHold(const RegistryReader& read_registry, int64_t cluster_time_ms);
 
+// The same for this node's registry and the current time.
+Result<bool> QueryBackupHold(ClusterClient& client);
+
 // Follows an owner's ID in a principal without records, which has the markers that a hold defers.
 // They erase nothing, and a restore or a merge reads them as those of the replaced blobs.
 inline constexpr std::string_view kDeferredMarkerPrincipalSuffix = "/deferred";

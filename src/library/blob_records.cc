@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
 
 #include "base/crypto.h"
 #include "cluster/context_tags.h"
@@ -15,14 +17,12 @@ namespace seqsplit {
 using nlohmann::json;
 
 // These names are stored, so they never change.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileInfo, id, name, purpose, sha256, uploader_id,
-                                                attributes_json, batch_id, created_unix_ms,
-                                                byte_count, text_byte_count, token_count,
-                                                page_count, error_code, error_message, blob_id,
-                                                revision, first_readable_rotation, byte_part_ids,
-                                                text_part_ids, sync_sources_json, rename_count,
-                                                text_encoding, replaced_blob_ids, incarnation_id,
-                                                first_version_id, successor_blob_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    FileInfo, id, name, purpose, sha256, uploader_id, attributes_json, batch_id, created_unix_ms,
+    byte_count, text_byte_count, token_count, page_count, error_code, error_message, blob_id,
+    revision, first_readable_rotation, byte_part_ids, text_part_ids, sync_sources_json,
+    rename_count, text_encoding, replaced_blob_ids, incarnation_id, first_version_id,
+    successor_blob_id, request_digests, first_attached_unix_ms)
 
 namespace {
 
@@ -32,6 +32,20 @@ constexpr size_t kMaxPendingWriteCount = 2;
 // A backup reads records in the order of their IDs, and a manifest is written after its parts. Its
 // ID is below this and theirs are not, so a backup that has a manifest also has its parts.
 constexpr std::string_view kFirstPartId = "resp_1";
+
+// A node of release 0.3.0 knows no successors. It neither lists nor searches a file with this
+// purpose and without text, and takes no upload for a repeat of it. So the manifest of a replaced
+// blob states those values, and has the real ones under kMaskedFieldsKey.
+constexpr const char* kReplacedPurpose = "seqsplit.replaced";
+constexpr const char* kMaskedFieldsKey = "masked_fields";
+
+json EncodeManifest(const FileInfo& file) {
+  json fields = file;
+  if (file.successor_blob_id.empty()) return fields;
+  fields[kMaskedFieldsKey] = {{"purpose", file.purpose}, {"text_byte_count", file.text_byte_count}};
+  fields.update({{"purpose", kReplacedPurpose}, {"text_byte_count", 0}});
+  return fields;
+}
 
 // With a `turn_index`, the record belongs to no generation; see deletion_markers.h.
 json BuildApiMetadata(const FileInfo& file) {
@@ -52,15 +66,21 @@ SharedHeader BuildHeader(const FileInfo& file, const json& api_metadata, std::st
   return header;
 }
 
-// A node of release 0.3.0 omits the links between versions from a manifest that it rewrites.
-void InheritVersionLinks(std::vector<FileInfo>& manifests) {
+// No change clears one of these fields. A node of release 0.3.0 omits them from a manifest that it
+// rewrites, and an update that overlaps a replacement lacks the successor.
+void InheritOmittedFields(std::vector<FileInfo>& manifests) {
   std::map<std::string_view, const FileInfo*> previous_manifests;  // By blob ID.
   for (FileInfo& file : manifests) {
     const FileInfo* previous = std::exchange(previous_manifests[file.blob_id], &file);
     if (previous == nullptr) continue;
-    if (file.replaced_blob_ids.empty()) file.replaced_blob_ids = previous->replaced_blob_ids;
-    if (file.first_version_id.empty()) file.first_version_id = previous->first_version_id;
-    if (file.successor_blob_id.empty()) file.successor_blob_id = previous->successor_blob_id;
+    const auto inherit_fields = [&]<typename... Types>(Types FileInfo::*... fields) {
+      ((file.*fields = file.*fields == Types() ? previous->*fields : file.*fields), ...);
+    };
+    inherit_fields(&FileInfo::replaced_blob_ids, &FileInfo::first_version_id,
+                   &FileInfo::successor_blob_id, &FileInfo::sync_sources_json,
+                   &FileInfo::rename_count, &FileInfo::text_encoding, &FileInfo::request_digests,
+                   &FileInfo::first_attached_unix_ms, &FileInfo::text_byte_count);
+    if (file.purpose == kReplacedPurpose) file.purpose = previous->purpose;
   }
 }
 
@@ -102,7 +122,7 @@ Result<std::string> ReadBlobParts(ClusterClient& client, const FileInfo& file,
 
 Status WriteManifest(ClusterClient& client, FileInfo& file) {
   json api_metadata = BuildApiMetadata(file);
-  api_metadata["metadata"]["file"] = file;
+  api_metadata["metadata"]["file"] = EncodeManifest(file);
   // Every store indexes its records by these two keys; see ParseListedMetadata.
   api_metadata["prompt_time"]["prompt_key"] = kManifestListKey;
   api_metadata["earlier_turns"]["first_message_key"] = file.id;
@@ -114,7 +134,9 @@ Status WriteManifest(ClusterClient& client, FileInfo& file) {
 
 std::optional<FileInfo> ParseManifest(const std::string& api_metadata) {
   try {
-    return json::parse(api_metadata).at("metadata").at("file").get<FileInfo>();
+    json fields = std::move(json::parse(api_metadata).at("metadata").at("file"));
+    fields.update(fields.value(kMaskedFieldsKey, json::object()));
+    return fields.get<FileInfo>();
   } catch (const json::exception&) {
     return std::nullopt;
   }
@@ -157,7 +179,7 @@ Result<ManifestList> ListManifests(ClusterClient& client, const std::string& own
   std::ranges::sort(list.manifests, {}, [](const FileInfo& file) {
     return std::tie(file.restore_version, file.revision, file.manifest_id);
   });
-  InheritVersionLinks(list.manifests);
+  InheritOmittedFields(list.manifests);
   return list;
 }
 
@@ -166,6 +188,16 @@ Result<std::vector<FileInfo>> ListAllManifests(ClusterClient& client, const std:
   SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client, owner_id, file_id));
   if (!list.is_complete) return MakeUnreachableFileError();
   return std::move(list.manifests);
+}
+
+std::vector<FileInfo> SelectLatestManifests(std::vector<FileInfo> manifests) {
+  std::set<std::string> blob_ids;
+  std::vector<FileInfo> latest_manifests;
+  for (FileInfo& file : manifests | std::views::reverse) {
+    if (blob_ids.insert(file.blob_id).second) latest_manifests.push_back(std::move(file));
+  }
+  std::ranges::reverse(latest_manifests);
+  return latest_manifests;
 }
 
 Result<bool> IsBlobDeleted(ClusterClient& client, const std::string& owner_id,

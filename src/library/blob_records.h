@@ -44,6 +44,9 @@ Result<ManifestList> ListManifests(ClusterClient& client, const std::string& own
 Result<std::vector<FileInfo>> ListAllManifests(ClusterClient& client, const std::string& owner_id,
                                                const std::string& file_id);
 
+// Keeps the last of each blob's `manifests`, and their order.
+std::vector<FileInfo> SelectLatestManifests(std::vector<FileInfo> manifests);
+
 // True if this node's catalog has the blob's marker.
 Result<bool> IsBlobDeleted(ClusterClient& client, const std::string& owner_id,
                            const std::string& blob_id);

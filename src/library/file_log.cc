@@ -19,6 +19,16 @@ std::string FormatFileLog(std::span<const FileLogLine> lines) {
 
 }  // namespace
 
+void AppendListTime(int64_t unix_ms, FileLogLine& line) {
+  line.change_id += fmt::format("@{}", unix_ms);
+}
+
+std::optional<int64_t> ParseListTime(const FileLogLine& line) {
+  const size_t offset = line.change_id.find('@');
+  if (offset == std::string::npos) return std::nullopt;
+  return std::stoll(line.change_id.substr(offset + 1));
+}
+
 std::vector<FileLogLine> ParseFileLog(const std::string& value) {
   std::vector<FileLogLine> lines;
   std::istringstream stream(value);

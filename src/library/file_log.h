@@ -23,6 +23,11 @@ struct FileLogLine {
   std::string successor_blob_id;  // Of a replaced blob, for its marker. It is not logged.
 };
 
+// The change ID of a file's deletion ends with its GetListTime, because a line of release 0.3.0 has
+// no room for another field.
+void AppendListTime(int64_t unix_ms, FileLogLine& line);
+std::optional<int64_t> ParseListTime(const FileLogLine& line);
+
 std::vector<FileLogLine> ParseFileLog(const std::string& value);
 
 // Returns the write that appends `lines` to the log at `key`, and keeps its last `max_line_count`.

@@ -1,6 +1,7 @@
 #include "library/file_tables.h"
 
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "library/blob_records.h"
@@ -10,7 +11,7 @@ namespace seqsplit {
 namespace {
 
 constexpr std::chrono::seconds kIncompleteTableLifetime(2);
-// An unconfirmed change has no log line while its node is down, or if a crash has lost that line.
+// A crash can have lost the log line of an unconfirmed change.
 constexpr std::chrono::seconds kTableLifetime(3600);
 constexpr std::chrono::minutes kPersonalTableLifetime(10);
 // Lists are incomplete for a moment in a new cluster, and after a change of its members.
@@ -27,7 +28,7 @@ using BlobSuccessors = std::map<std::string_view, std::string_view>;
 
 Result<std::shared_ptr<const FileTable>> BuildTable(const RegistryReader& read_registry,
                                                     const std::string& owner_id,
-                                                    const FilesById& manifests,
+                                                    const FileTables::BlobManifests& manifests,
                                                     const BlobSuccessors& successors) {
   const RegistryEntries deletions = read_registry(FormatOwnerDeletionPrefix(owner_id));
   const RegistryEntries damaged_blob_ids = read_registry(FormatDamagedFileKey(owner_id, ""));
@@ -50,13 +51,13 @@ Result<std::shared_ptr<const FileTable>> BuildTable(const RegistryReader& read_r
       damaged.text_byte_count = damaged.token_count = 0;
     }
     if (is_internal && IsObjectDeleted(deletions, *file)) {
-      table->obsolete_files[id] = {file, ""};
+      table->obsolete_files.insert({id, {file, ""}});
     } else if (const auto successor = successors.find(file->blob_id);
                successor != successors.end()) {
-      table->obsolete_files[id] = {file, std::string(successor->second)};
+      table->obsolete_files.insert({id, {file, std::string(successor->second)}});
     } else {
       FilesById& files = is_internal ? table->internal_files : table->files;
-      files.emplace_hint(files.end(), id, file);
+      files.insert_or_assign(files.end(), id, file);
     }
   }
   return table;
@@ -97,10 +98,12 @@ void FileTables::ApplyChangeLog(const std::vector<FileLogLine>& previous,
   if (!previous.empty()) {
     line = std::ranges::find(log, previous.back().change_id, &FileLogLine::change_id);
     has_unknown_changes = line == log.end();
-    if (!has_unknown_changes) ++line;
+    line = has_unknown_changes ? log.begin() : std::next(line);
   }
   for (; line != log.end(); ++line) {
     has_unknown_changes |= line->owner_id == kAnyLoggedId;
+    if (const std::optional<int64_t> unix_ms = ParseListTime(*line))
+      RecordDeletedFile(line->owner_id, line->file_id, *unix_ms);
     if (const auto owner = owners_.find(line->owner_id); owner != owners_.end())
       owner->second->changed_file_ids.insert(line->file_id);
   }
@@ -108,34 +111,53 @@ void FileTables::ApplyChangeLog(const std::vector<FileLogLine>& previous,
   for (const auto& [owner_id, state] : owners_) state->needs_reload = true;
 }
 
+bool FileTables::ApplyUnfinishedWrites(const std::vector<FileLogLine>& writes) {
+  const std::scoped_lock lock(mutex_);
+  auto previous_ages_s = std::exchange(unfinished_write_ages_s_, {});
+  bool has_changed = false;
+  for (const FileLogLine& line : writes) {
+    const uint64_t age_s = unfinished_write_ages_s_[line.change_id] =
+        previous_ages_s[line.change_id] + 1;
+    const auto owner = owners_.find(line.owner_id);
+    if (age_s == 1 || !std::has_single_bit(age_s) || owner == owners_.end()) continue;
+    owner->second->changed_file_ids.insert(line.file_id);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
 Result<ReachableFiles> FileTables::ListChangedFiles(const std::string& owner_id,
                                                     const std::set<std::string>& file_ids,
-                                                    FilesById& manifests) {
+                                                    BlobManifests& manifests) {
   ReachableFiles files;
   for (const std::string& file_id : file_ids) {
     SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client_, owner_id, file_id));
     files.is_complete &= list.is_complete;
     manifests.erase(file_id);
     const std::scoped_lock lock(mutex_);
-    for (FileInfo& manifest : list.manifests) {
+    for (FileInfo& manifest : SelectLatestManifests(std::move(list.manifests))) {
       // A log line can arrive before the marker of its deletion, and causes no second list.
       if (deleted_blob_ids_.contains(manifest.blob_id)) continue;
       const auto file = std::make_shared<const FileInfo>(std::move(manifest));
-      manifests[file->id] = file;
+      manifests.emplace(file->id, file);
     }
   }
   BlobSuccessors successors;
+  std::set<std::string_view> absent_successor_ids;
   for (const auto& [id, file] : manifests) {
     for (const std::string& blob_id : file->replaced_blob_ids) successors[blob_id] = file->blob_id;
+    if (file->successor_blob_id.empty()) continue;
+    successors[file->blob_id] = file->successor_blob_id;
+    absent_successor_ids.insert(file->successor_blob_id);
   }
-  for (const auto& [id, file] : manifests) {
-    const std::string& successor_id = file->successor_blob_id;
-    if (successor_id.empty() || successors.contains(file->blob_id)) continue;
+  for (const auto& [id, file] : manifests) absent_successor_ids.erase(file->blob_id);
+  // A restore or a merge can have brought a replaced blob without its successor.
+  for (const std::string_view successor_id : absent_successor_ids) {
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
-                              IsBlobDeleted(client_, owner_id, successor_id));
+                              IsBlobDeleted(client_, owner_id, std::string(successor_id)));
     const std::scoped_lock lock(mutex_);
-    if (is_deleted || deleted_blob_ids_.contains(successor_id))
-      successors[file->blob_id] = successor_id;
+    if (!is_deleted && !deleted_blob_ids_.contains(std::string(successor_id)))
+      std::erase_if(successors, [&](const auto& entry) { return entry.second == successor_id; });
   }
   SEQSPLIT_ASSIGN_OR_RETURN(files.table,
                             client_.QueryRegistry([&](const RegistryReader& read_registry) {
@@ -180,22 +202,23 @@ Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
   return state->files = *files;
 }
 
-void FileTables::RecordDeletedFiles(const FileTable& previous, const FileTable& current) {
+void FileTables::RecordDeletedFile(const std::string& owner_id, const std::string& file_id,
+                                   int64_t unix_ms) {
   constexpr size_t kMaxDeletedFileCount = 50'000;
-  // A file can have been deleted and attached again between the two tables.
-  const auto get_key = [](const auto& entry) {
-    return std::tie(entry.first, entry.second->created_unix_ms);
-  };
-  std::vector<std::pair<std::string, std::shared_ptr<const FileInfo>>> deleted_files;
-  std::ranges::set_difference(previous.files, current.files, std::back_inserter(deleted_files), {},
-                              get_key, get_key);
-  for (const auto& [id, file] : deleted_files) {
-    const std::string key = file->owner_id + id;
-    if (deleted_file_times_.try_emplace(key, file->created_unix_ms).second)
-      deleted_file_keys_.push_back(key);
-  }
+  if (!IsMatterPrincipal(owner_id)) return;
+  if (deleted_file_times_.insert_or_assign(owner_id + file_id, unix_ms).second)
+    deleted_file_keys_.push_back(owner_id + file_id);
   for (; deleted_file_keys_.size() > kMaxDeletedFileCount; deleted_file_keys_.pop_front())
     deleted_file_times_.erase(deleted_file_keys_.front());
+}
+
+// A merge and a node of release 0.3.0 log no times.
+void FileTables::RecordDeletedFiles(const FileTable& previous, const FileTable& current) {
+  std::vector<std::pair<std::string, std::shared_ptr<const FileInfo>>> deleted_files;
+  std::ranges::set_difference(previous.files, current.files, std::back_inserter(deleted_files),
+                              current.files.value_comp());
+  for (const auto& [id, file] : deleted_files)
+    RecordDeletedFile(file->owner_id, id, GetListTime(*file));
 }
 
 std::optional<int64_t> FileTables::FindDeletedFileTime(const std::string& owner_id,

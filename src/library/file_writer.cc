@@ -11,11 +11,19 @@
 namespace seqsplit {
 namespace {
 
+// Starts the change ID of a write that adds a manifest to a stored blob, which its failure leaves.
+constexpr const char* kUpdateIdPrefix = "update-";
+
 std::string GenerateChangeId() { return EncodeHex(GenerateRandomBytes(6)); }
 
 bool HasLoggedWrite(const RegistryEntries& write_logs, const std::string& blob_id) {
-  return std::ranges::any_of(write_logs,
-                             [&](const auto& entry) { return entry.second.contains(blob_id); });
+  const auto is_first_write = [&](const FileLogLine& line) {
+    return line.blob_id == blob_id && !line.change_id.starts_with(kUpdateIdPrefix);
+  };
+  return std::ranges::any_of(write_logs, [&](const auto& entry) {
+    return entry.second.contains(blob_id) &&
+           std::ranges::any_of(ParseFileLog(entry.second), is_first_write);
+  });
 }
 
 Status CheckWriteAccess(const RegistryReader& read_registry, const LibraryUser& user,
@@ -44,7 +52,8 @@ RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std:
 
 Status FileWriter::WriteFile(const LibraryUser& user, const FileInfo& file,
                              const std::function<Status()>& write_records) {
-  const FileLogLine line{GenerateChangeId(), file.owner_id, file.id, file.blob_id};
+  const FileLogLine line{(file.manifest_id.empty() ? "" : kUpdateIdPrefix) + GenerateChangeId(),
+                         file.owner_id, file.id, file.blob_id};
   const std::string key = kWriteLogKeyPrefix + node_id_;
   {
     const std::scoped_lock lock(mutex_);
@@ -77,11 +86,15 @@ Status FileWriter::DeleteFiles(const LibraryUser& user, const std::string& owner
   std::vector<FileLogLine> lines;
   for (const FileInfo& file : files) {
     // An earlier attempt can have left its marker without its log line. This change confirms both.
-    if (file.blob_id.empty()) {
-      lines.push_back({GenerateChangeId(), owner_id, file.id});
-    } else if (std::ranges::count(lines, file.blob_id, &FileLogLine::blob_id) == 0) {
-      lines.push_back({GenerateChangeId(), owner_id, file.id, file.blob_id, true});
+    FileLogLine line{GenerateChangeId(), owner_id, file.id};
+    if (!file.blob_id.empty()) {
+      if (std::ranges::count(lines, file.blob_id, &FileLogLine::blob_id) > 0) continue;
+      line.blob_id = file.blob_id;
+      line.is_deletion = true;
     }
+    if (GetListTime(file) != 0 && !IsInternalPurpose(file.purpose))
+      AppendListTime(GetListTime(file), line);
+    lines.push_back(std::move(line));
   }
   return client_.ChangeRegistry(
       user.check_access,
@@ -172,7 +185,8 @@ bool FileWriter::IsRunning(const std::string& change_id) {
   return running_change_ids_.contains(change_id);
 }
 
-Status FileWriter::FinishInterruptedWrites() {
+Result<std::vector<FileLogLine>> FileWriter::FinishInterruptedWrites() {
+  std::vector<FileLogLine> other_lines;
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead logs,
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
   for (const auto& [key, value] : logs.entries) {
@@ -182,14 +196,17 @@ Status FileWriter::FinishInterruptedWrites() {
       const std::string removal_key = std::string(kRemovalKeyPrefix) + node_id;
       SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead removal,
                                 client_.RunCall<RegistryRead>(ReadRegistryCall{removal_key}));
-      if (removal.entries.empty() || removal.entries.front().first != removal_key) continue;
+      if (removal.entries.empty() || removal.entries.front().first != removal_key) {
+        std::ranges::move(ParseFileLog(value), std::back_inserter(other_lines));
+        continue;
+      }
     }
     // A line that fails must not delay the others.
     for (const FileLogLine& line : ParseFileLog(value)) {
       if (!IsRunning(line.change_id)) std::ignore = FinishInterruptedWrite(key, line);
     }
   }
-  return {};
+  return other_lines;
 }
 
 Status FileWriter::FinishInterruptedWrite(const std::string& write_log_key, FileLogLine line) {

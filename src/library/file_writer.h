@@ -43,8 +43,8 @@ class FileWriter {
                                                  const std::string& file_id);
 
   // Ends the logged writes of this node that no longer run, and those of removed nodes. It
-  // announces a blob that has a manifest, and erases any other.
-  Status FinishInterruptedWrites();
+  // announces a blob that has a manifest, and erases any other. Returns the other nodes' writes.
+  Result<std::vector<FileLogLine>> FinishInterruptedWrites();
 
  private:
   Status FinishWrite(const std::string& write_log_key, const FileLogLine& line);

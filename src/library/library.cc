@@ -10,7 +10,6 @@
 #include "cluster/merge/merge_rules.h"
 #include "library/backup_hold.h"
 #include "library/file_text.h"
-#include "library/object_deletions.h"
 
 namespace seqsplit {
 namespace {
@@ -26,29 +25,6 @@ Result<std::vector<Matter>> ConvertEntries(const std::vector<MatterEntry>& entri
 bool IsOpenedByKey(const FileInfo& file, const LibraryUser& user) {
   return IsMatterPrincipal(file.owner_id) || user.first_readable_rotation == 0 ||
          user.first_readable_rotation == file.first_readable_rotation;
-}
-
-// Only such an ID may become a field of a log line.
-bool HasFileIdFormat(const std::string& id) {
-  return id.size() == 29 && id.starts_with("file-") &&
-         id.find_first_not_of("0123456789abcdef", 5) == std::string::npos;
-}
-
-// Adds the obsolete files that one of `files` has replaced, directly or through others.
-void AppendPredecessors(const FileTable& table, std::vector<FileInfo>& files) {
-  std::map<std::string, const FileInfo*> obsolete_files;  // By blob ID.
-  for (const auto& [id, obsolete] : table.obsolete_files)
-    obsolete_files[obsolete.file->blob_id] = obsolete.file.get();
-  for (size_t index = 0; index < files.size(); ++index) {
-    const std::vector<std::string> blob_ids = files[index].replaced_blob_ids;
-    for (const std::string& blob_id : blob_ids) {
-      if (const auto entry = obsolete_files.extract(blob_id)) files.push_back(*entry.mapped());
-    }
-  }
-}
-
-RegistryChange BuildFileContextErasure(const std::string& owner_id, const std::string& file_id) {
-  return {.erased_context_tags = {ListContextTags({.id = file_id, .owner_id = owner_id}).back()}};
 }
 
 // Batches have a limit of their own, or a batch for each file would halve that of files.
@@ -206,6 +182,7 @@ Result<FileInfo> Library::StoreCopy(const LibraryUser& user, const FileInfo& sou
                                     std::string_view bytes, const FileText& text) {
   copy.replaced_blob_ids.clear();
   copy.first_version_id.clear();
+  copy.revision = 0;
   return WriteBlob(user, std::move(copy), bytes, text, &source);
 }
 
@@ -227,30 +204,37 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   } else {
     SEQSPLIT_ASSIGN_OR_RETURN(table, ListFiles(file.owner_id));
   }
-  const auto obsolete = table->obsolete_files.find(file.id);
-  file.revision = obsolete == table->obsolete_files.end() ? 0 : obsolete->second.file->revision + 1;
+  for (auto [item, end] = table->obsolete_files.equal_range(file.id); item != end; ++item)
+    file.revision = std::max(file.revision, item->second.file->revision + 1);
+  file.first_attached_unix_ms = FindDeletedFileTime(file.owner_id, file.id).value_or(0);
+  const FileInfo* unfinished = nullptr;
   const auto found = table->files.find(file.id);
   if (found != table->files.end() && found->second->error_code == kDamagedFileErrorCode) {
-    file.revision = found->second->revision + 1;
+    file.revision = std::max(file.revision, found->second->revision + 1);
+    file.first_version_id = found->second->first_version_id;
+    file.first_attached_unix_ms = GetListTime(*found->second);
   } else if (found != table->files.end()) {
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, IsBeingWritten(*found->second));
     if (!is_unfinished) {
       Result<FileInfo> updated =
           UpdateFile(user, file.owner_id, file.id, [](FileInfo&) { return Status(); });
       if (updated || updated.error().code != ErrorCode::kNotFound) return updated;
+      file.revision = std::max(file.revision, found->second->revision + 1);
     }
-    file = *found->second;
-    ++file.revision;
+    // The blob can still be erased, so this writes a copy of it, which every update outranks.
+    if (is_unfinished) unfinished = found->second.get();
   } else if (file.replaced_blob_ids.empty() && IsFull(*table, file.purpose)) {
     return MakeError(ErrorCode::kLimitExceeded, "A matter or a person can have {} files.",
                      kMaxOwnerFileCount);
   }
-  file.blob_id = EncodeHex(GenerateRandomBytes(8));
-  file.successor_blob_id.clear();
   file.sha256 = EncodeHex(ComputeSha256(bytes));
   file.uploader_id = user.person_id;
-  file.first_readable_rotation = user.first_readable_rotation;
   file.created_unix_ms = ReadWallClockMs();
+  if (unfinished != nullptr) file = *unfinished;
+  file.first_readable_rotation = user.first_readable_rotation;
+  file.blob_id = EncodeHex(GenerateRandomBytes(8));
+  file.manifest_id.clear();
+  file.successor_blob_id.clear();
   file.byte_count = bytes.size();
   file.text_byte_count = text.text.size();
   file.page_count =
@@ -269,6 +253,16 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   return file;
 }
 
+Result<std::vector<FileInfo>> Library::ListCurrentBlobs(const FileTable& table,
+                                                        const std::string& owner_id,
+                                                        const std::string& file_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(auto files, ListAllManifests(client_, owner_id, file_id));
+  std::erase_if(files, [&](const FileInfo& file) {
+    return IsInternalPurpose(file.purpose) || table.IsObsolete(file);
+  });
+  return SelectLatestManifests(std::move(files));
+}
+
 Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string& owner_id,
                                      const std::string& file_id,
                                      const std::function<Status(FileInfo&)>& change) {
@@ -277,7 +271,7 @@ Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string&
   if (!table->files.contains(file_id)) return MakeUnknownFileError();
   FileInfo file;
   const auto apply_change = [&]() -> Result<bool> {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests, ListAllManifests(client_, owner_id, file_id));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests, ListCurrentBlobs(*table, owner_id, file_id));
     if (manifests.empty()) return MakeUnknownFileError();
     file = manifests.back();
     SEQSPLIT_RETURN_IF_ERROR(change(file));
@@ -291,126 +285,35 @@ Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string&
   }
   const auto write_manifest = [&](int64_t revision) -> Status {
     SEQSPLIT_RETURN_IF_ERROR(apply_change());
-    // The earlier manifest stays, because a running backup can have passed the new one's ID.
     file.revision = std::max(revision, file.revision + 1);
     return writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
   };
   SEQSPLIT_RETURN_IF_ERROR(
       revisions_.RunExclusively(owner_id, file_id, file.revision + 1, write_manifest));
+  std::ignore = EraseSupersededManifests(file);  // The next update repeats it.
   return file;
 }
 
-Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                           const std::string& file_id) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
-  return DeleteBlobs(user, owner_id, file_id, restore_version > 0 && IsMatterPrincipal(owner_id));
-}
-
-Status Library::DeleteLoggedWrite(const LibraryUser& user, const FileInfo& file) {
-  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
-  return writer_.DeleteFiles(user, file.owner_id, {file},
-                             BuildFileContextErasure(file.owner_id, file.id));
-}
-
-Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
-                            const std::string& file_id, bool covers_earlier_clusters) {
-  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
-  if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
-  // Concurrent or repeated uploads can have given the file several blobs.
-  SEQSPLIT_ASSIGN_OR_RETURN(auto files, ListAllManifests(client_, owner_id, file_id));
-  std::erase_if(files, [&](const FileInfo& file) {
-    return IsInternalPurpose(file.purpose) || table->obsolete_files.contains(file.id);
-  });
-  const bool is_found = !files.empty();
-  RegistryChange change = BuildFileContextErasure(owner_id, file_id);
-  // A merge can have added a second version of the file, which this deletion must not cover.
-  const auto is_other_version = [&](const auto& entry) {
-    return entry.first != file_id &&
-           GetFirstVersionId(*entry.second) == GetFirstVersionId(files.back());
-  };
-  if (is_found && covers_earlier_clusters && std::ranges::none_of(table->files, is_other_version)) {
-    change.conversation_deletions.push_back({.principal = GetFileIdentityPrincipal(owner_id),
-                                             .conversation = GetFirstVersionId(files.back())});
+// The first manifest shows which cluster stored the blob's parts. A list of several pages can have
+// passed the IDs of the latest ones, as a backup can.
+Status Library::EraseSupersededManifests(const FileInfo& file) {
+  constexpr size_t kKeptLatestCount = 3;
+  constexpr size_t kMaxErasedCount = 8;
+  SEQSPLIT_ASSIGN_OR_RETURN(auto manifests, ListAllManifests(client_, file.owner_id, file.id));
+  std::erase_if(manifests, [&](const FileInfo& other) { return other.blob_id != file.blob_id; });
+  // The successor can be stated only by a manifest that an overlapping update has superseded.
+  if (manifests.size() <= kKeptLatestCount + 1 ||
+      manifests.back().manifest_id != file.manifest_id ||
+      manifests.back().successor_blob_id != file.successor_blob_id)
+    return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const bool has_hold, QueryBackupHold(client_));
+  const size_t count = has_hold ? 0 : manifests.size() - kKeptLatestCount - 1;
+  for (const FileInfo& superseded :
+       std::span(manifests).subspan(1, std::min(count, kMaxErasedCount))) {
+    SEQSPLIT_RETURN_IF_ERROR(client_.RunCall<ChangeApplied>(
+        DeleteCall{superseded.manifest_id, GetBlobPrincipal(file.owner_id)}));
   }
-  if (!is_found) files.push_back({.id = file_id});
-  AppendPredecessors(*table, files);
-  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
-  return is_found ? Status() : MakeUnknownFileError();
-}
-
-Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id,
-                            const std::string& file_id, const std::string& successor_id) {
-  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
-  if (!table->files.contains(file_id))
-    return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
-  const auto successor = table->files.find(successor_id);
-  if (successor == table->files.end() || successor_id == file_id) {
-    return MakeError(ErrorCode::kConflict, "The file that replaces {} does not exist here.",
-                     file_id);
-  }
-  // A backup that has the later of two files also has the earlier. So only a later file names
-  // another, and no cycle can make both obsolete.
-  if (successor->second->created_unix_ms <= table->files.at(file_id)->created_unix_ms)
-    return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
-  SEQSPLIT_ASSIGN_OR_RETURN(auto replaced_files, ListAllManifests(client_, owner_id, file_id));
-  AppendPredecessors(*table, replaced_files);
-  SEQSPLIT_RETURN_IF_ERROR(UpdateFile(user, owner_id, successor_id, [&](FileInfo& file) {
-    if (file.first_version_id.empty())
-      file.first_version_id = GetFirstVersionId(*table->files.at(file_id));
-    for (const FileInfo& replaced : replaced_files) {
-      if (std::ranges::count(file.replaced_blob_ids, replaced.blob_id) == 0)
-        file.replaced_blob_ids.push_back(replaced.blob_id);
-    }
-    return Status();
-  }));
-  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, {{.id = file_id}},
-                                               BuildFileContextErasure(owner_id, file_id)));
-  std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
-  return RecordSuccessor(user, owner_id, file_id);
-}
-
-// A node of release 0.3.0 deletes a file without the obsolete ones that it has replaced. So one
-// whose erasure is deferred gets a manifest that names its successor.
-Status Library::RecordSuccessor(const LibraryUser& user, const std::string& owner_id,
-                                const std::string& file_id) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
-  const auto obsolete = table->obsolete_files.find(file_id);
-  if (obsolete == table->obsolete_files.end()) return {};
-  FileInfo file = *obsolete->second.file;
-  file.successor_blob_id = obsolete->second.successor_blob_id;
-  ++file.revision;
-  // Every store has the catalog, but a survivor can lack the successor's manifest with the link.
-  const DeleteCall marker{.principal = owner_id + std::string(kDeferredMarkerPrincipalSuffix),
-                          .conversation = file.blob_id,
-                          .successor_conversation = file.successor_blob_id};
-  SEQSPLIT_RETURN_IF_ERROR(
-      writer_.DeleteFiles(user, owner_id, {}, {.conversation_deletions = {marker}}));
-  const Status status = writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
-  return !status && status.error().code == ErrorCode::kNotFound ? Status() : status;
-}
-
-Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_id,
-                              const std::vector<FileInfo>& files) {
-  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
-  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
-  int64_t unix_ms = ReadWallClockMs();
-  for (const FileInfo& file : files) unix_ms = std::max(unix_ms, file.created_unix_ms);
-  RegistryChange change;
-  for (const FileInfo& file : files) {
-    WriteRegistryCall write = BuildObjectDeletion(file, restore_version, unix_ms);
-    if (std::ranges::count(change.writes, write.key, &WriteRegistryCall::key) == 0)
-      change.writes.push_back(std::move(write));
-  }
-  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
-  std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
   return {};
-}
-
-Status Library::EraseObsoleteFiles(const std::string& owner_id) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, ListReachableFiles(owner_id));
-  return writer_.EraseObsoleteFiles(*reachable.table);
 }
 
 Result<LibraryTime> Library::ReadTime() {
@@ -482,7 +385,8 @@ void Library::RunMaintenance(const std::stop_token& stop_token) {
         tables_.DropUnusedTables(matter_ids);
         has_changed |= tables_.HasOutdatedTable();
         std::ignore = EraseExpiredMatters(matters);
-        std::ignore = writer_.FinishInterruptedWrites();
+        if (const auto writes = writer_.FinishInterruptedWrites())
+          has_changed |= tables_.ApplyUnfinishedWrites(*writes);
       }
     }
     if (iteration % kChangePollsPerErasure == 0) {

@@ -46,9 +46,9 @@ class Library final : public LibraryReader {
 
   // Returns the stored file once it is committed, and every node lists it. `file` needs
   // `owner_id`, which is a matter's or that of `user`, and `name`. Without an `id` it gets a new
-  // one. If the owner has that ID already, the stored file is returned unchanged.
-  // `text` is a result of BuildFileText, or empty. Fails with kInvalidArgument for an internal
-  // purpose.
+  // one. If the owner has that ID already, the stored file is returned unchanged. `revision` is a
+  // minimum. `text` is a result of BuildFileText, or empty. Fails with kInvalidArgument for an
+  // internal purpose.
   Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
                              const FileText& text);
 
@@ -62,9 +62,9 @@ class Library final : public LibraryReader {
                                      std::string_view bytes);
 
   // Applies `change` to the current version of a file. It may set `name`, `rename_count`,
-  // `attributes_json`, `sync_sources_json`, `text_encoding` and `batch_id`. Fails with kNotFound,
-  // or as `change` does. `change` can be called twice. Concurrent updates of a file are applied one
-  // after the other.
+  // `attributes_json`, `sync_sources_json`, `text_encoding`, `request_digests` and `batch_id`.
+  // Fails with kNotFound, or as `change` does. `change` can be called twice. Concurrent updates of
+  // a file are applied one after the other.
   Result<FileInfo> UpdateFile(const LibraryUser& user, const std::string& owner_id,
                               const std::string& file_id,
                               const std::function<Status(FileInfo&)>& change);
@@ -84,8 +84,13 @@ class Library final : public LibraryReader {
     return writer_.ListLoggedWrites(owner_ids, file_id);
   }
 
-  // Erases the blob of a result of ListLoggedWrites, with the records that its writer still adds.
-  Status DeleteLoggedWrite(const LibraryUser& user, const FileInfo& file);
+  // Erases the blob of `file`, which can be a result of ListLoggedWrites, with the records that its
+  // writer still adds.
+  Status DeleteBlob(const LibraryUser& user, const FileInfo& file);
+
+  // In a restored cluster, makes merges leave out the earlier clusters' copies of `file_id` in the
+  // matters that `user` edits.
+  Status RecordDeletionOfCopies(const LibraryUser& user, const std::string& file_id);
 
   // Erases one owner's copy, and the contexts that were cached from it. Fails with kNotFound.
   Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
@@ -95,6 +100,11 @@ class Library final : public LibraryReader {
   // `successor_id`. Fails with kConflict if the owner lacks that.
   Status ReplaceFile(const LibraryUser& user, const std::string& owner_id,
                      const std::string& file_id, const std::string& successor_id);
+
+  // Makes the blobs of `files`, which are of one file, obsolete by a manifest of their own, so that
+  // no change of the successor can undo that.
+  Status ReplaceBlobs(const LibraryUser& user, const std::vector<FileInfo>& files,
+                      const std::string& successor_blob_id);
 
   // Deletes the objects of the internal `files` with all their versions; see object_deletions.h.
   Status DeleteObjects(const LibraryUser& user, const std::string& owner_id,
@@ -120,8 +130,12 @@ class Library final : public LibraryReader {
                              const FileText& text, const FileInfo* source = nullptr);
   Status DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
                      const std::string& file_id, bool covers_earlier_clusters);
-  Status RecordSuccessor(const LibraryUser& user, const std::string& owner_id,
-                         const std::string& file_id);
+  // Returns the latest manifest of each blob of an ordinary file that is not obsolete in `table`,
+  // the current one last. Concurrent or repeated uploads can give a file several blobs.
+  Result<std::vector<FileInfo>> ListCurrentBlobs(const FileTable& table,
+                                                 const std::string& owner_id,
+                                                 const std::string& file_id);
+  Status EraseSupersededManifests(const FileInfo& file);
   Status EraseObsoleteFiles(const std::string& owner_id);
   Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);
   void RunMaintenance(const std::stop_token& stop_token);

@@ -3,6 +3,7 @@
 // What an indexer or a route reads of the library: matters and their files.
 // See docs/internals/library.md.
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -80,7 +81,10 @@ struct FileInfo {
   int rename_count = 0;
   std::string text_encoding;  // The one that its upload named, if any.
   std::string batch_id;       // Of the batch that added it to its matter.
+  // Of the latest requests with an Idempotency-Key that set its attributes; see creation_key.h.
+  std::vector<std::string> request_digests;
   int64_t created_unix_ms = 0;
+  int64_t first_attached_unix_ms = 0;  // Set only if its matter has had the file before.
   size_t byte_count = 0;
   size_t text_byte_count = 0;  // 0 if the file has no text, so there is nothing to index.
   size_t token_count = 0;      // With the model at the time of the upload.
@@ -93,17 +97,21 @@ struct FileInfo {
   std::string manifest_id;
   int64_t restore_version = 0;  // Of the cluster that wrote the manifest. It outranks `revision`.
   int64_t revision = 0;
-  std::vector<std::string>
-      replaced_blob_ids;          // This file makes the owner's files with them obsolete.
-  std::string incarnation_id;     // Of an internal file; see object_deletions.h.
+  std::vector<std::string> replaced_blob_ids;  // An internal file makes these blobs obsolete.
+  std::string incarnation_id;                  // Of an internal file; see object_deletions.h.
   std::string first_version_id;   // Of the earliest file that this one has replaced, if any.
-  std::string successor_blob_id;  // The deletion of that blob leaves this file obsolete.
+  std::string successor_blob_id;  // This blob is obsolete if that one is stored or has a marker.
   int first_readable_rotation = 0;
   std::vector<std::string> byte_part_ids;
   std::vector<std::string> text_part_ids;
 
   bool operator==(const FileInfo&) const = default;
 };
+
+// Returns the time by which a matter's files are ordered.
+inline int64_t GetListTime(const FileInfo& file) {
+  return file.first_attached_unix_ms != 0 ? file.first_attached_unix_ms : file.created_unix_ms;
+}
 
 using FilesById = std::map<std::string, std::shared_ptr<const FileInfo>>;
 
@@ -112,11 +120,19 @@ struct ObsoleteFile {
   std::string successor_blob_id;  // Empty if the file is of a deleted object.
 };
 
-// An immutable snapshot of one owner's files.
+// An immutable snapshot of one owner's files. A file is the latest of its blobs that are not
+// obsolete.
 struct FileTable {
   FilesById files;
-  FilesById internal_files;                            // No route of files reads or changes these.
-  std::map<std::string, ObsoleteFile> obsolete_files;  // By ID. They await their erasure.
+  FilesById internal_files;  // No route of files reads or changes these.
+  // One for each blob, by file ID. They await their erasure.
+  std::multimap<std::string, ObsoleteFile> obsolete_files;
+
+  bool IsObsolete(const FileInfo& file) const {
+    const auto [begin, end] = obsolete_files.equal_range(file.id);
+    return std::any_of(
+        begin, end, [&](const auto& entry) { return entry.second.file->blob_id == file.blob_id; });
+  }
 };
 
 struct ReachableFiles {

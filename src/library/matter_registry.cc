@@ -4,6 +4,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/wall_clock.h"
 #include "cluster/merge/merge_rules.h"
 #include "library/cluster_client.h"
 
@@ -152,6 +153,9 @@ std::optional<std::string> MergeMatterSettings(const std::string& later_value,
     fields[name] = earlier_fields.at(name);
     fields["setting_times"][name] = GetSettingTime(*earlier, name);
   }
+  // Without a retention period, no activity was written.
+  if (fields.at("retention_ms") != later->retention_ms)
+    fields["last_active_unix_ms"] = std::max(later->last_active_unix_ms, ReadWallClockMs());
   return has_changed ? std::optional(fields.dump()) : std::nullopt;
 }
 

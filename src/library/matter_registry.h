@@ -78,7 +78,7 @@ RegistryChange BuildMatterErasure(const std::string& matter_id);
 
 // An activity rewrites a matter's entry, so the latest entry can have outdated settings. Returns
 // `later_value` with those settings that `earlier_value` has changed later, or nothing if there are
-// none.
+// none. A merged retention period starts now.
 std::optional<std::string> MergeMatterSettings(const std::string& later_value,
                                                const std::string& earlier_value);
 

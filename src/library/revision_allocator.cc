@@ -15,14 +15,14 @@ using nlohmann::json;
 
 constexpr const char* kRevisionKeyPrefix = "library_log/revision/";  // An owner's ID follows.
 constexpr int64_t kLockLifetimeMs = 15'000;
+constexpr int64_t kCreationLockLifetimeMs = 3000;
+constexpr size_t kMaxLockCount = 256;
 constexpr std::chrono::seconds kWaitTimeout(20);
 constexpr std::chrono::milliseconds kLockPollInterval(20);
 
-struct Lock {
-  int64_t revision = 0;
-  int64_t expiry_cluster_time_ms = 0;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lock, revision, expiry_cluster_time_ms)
+std::string ComputeDigest(const std::string& text) {
+  return EncodeHex(ComputeSha256(text)).substr(0, 16);
+}
 
 std::unexpected<Error> MakeWaitTimeoutError() {
   return MakeError(ErrorCode::kUnavailable,
@@ -31,6 +31,16 @@ std::unexpected<Error> MakeWaitTimeoutError() {
 }
 
 }  // namespace
+
+struct RevisionAllocator::Lock {
+  int64_t revision = 0;
+  int64_t expiry_cluster_time_ms = 0;
+  std::string file_id;  // These two are set by RunCreation.
+  std::string variant;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Lock, revision, expiry_cluster_time_ms, file_id,
+                                              variant)
+};
 
 struct RevisionAllocator::OwnerEntry {
   static OwnerEntry ParseValue(const std::string& value) {
@@ -42,6 +52,14 @@ struct RevisionAllocator::OwnerEntry {
     return lock != locks.end() && cluster_time_ms < lock->second.expiry_cluster_time_ms;
   }
 
+  // Drops the oldest lock if there are too many, unless it is held.
+  void LimitLockCount(int64_t cluster_time_ms) {
+    if (locks.size() <= kMaxLockCount) return;
+    const auto oldest =
+        std::ranges::min_element(locks, {}, [](const auto& item) { return item.second.revision; });
+    if (!IsLocked(oldest->first, cluster_time_ms)) locks.erase(oldest);
+  }
+
   void RaiseRevision(int64_t min_revision) { revision = std::max(revision + 1, min_revision); }
 
   int64_t revision = 0;
@@ -50,8 +68,8 @@ struct RevisionAllocator::OwnerEntry {
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(OwnerEntry, revision, locks)
 };
 
-Result<int64_t> RevisionAllocator::ChangeEntry(const std::string& owner_id,
-                                               std::function<Status(OwnerEntry&)> change) {
+Result<RevisionAllocator::OwnerEntry> RevisionAllocator::ChangeEntry(
+    const std::string& owner_id, std::function<Status(OwnerEntry&)> change) {
   const std::unique_lock lock(proposal_mutex_, kWaitTimeout);
   if (!lock) return MakeWaitTimeoutError();
   auto build_change = [key = kRevisionKeyPrefix + owner_id, change = std::move(change)](
@@ -63,19 +81,23 @@ Result<int64_t> RevisionAllocator::ChangeEntry(const std::string& owner_id,
   SEQSPLIT_ASSIGN_OR_RETURN(
       const ChangeApplied applied,
       client_.RunCall<ChangeApplied>(ChangeRegistryCall{.build_change = std::move(build_change)}));
-  return OwnerEntry::ParseValue(applied.writes.at(0).value.value_or("")).revision;
+  return OwnerEntry::ParseValue(applied.writes.at(0).value.value_or(""));
 }
 
 Result<int64_t> RevisionAllocator::AllocateRevision(const std::string& owner_id,
                                                     int64_t min_revision) {
-  return ChangeEntry(owner_id, [min_revision](OwnerEntry& entry) {
-    entry.RaiseRevision(min_revision);
-    return Status();
-  });
+  SEQSPLIT_ASSIGN_OR_RETURN(const OwnerEntry changed,
+                            ChangeEntry(owner_id, [min_revision](OwnerEntry& entry) {
+                              entry.RaiseRevision(min_revision);
+                              return Status();
+                            }));
+  return changed.revision;
 }
 
-Result<int64_t> RevisionAllocator::AcquireLock(const std::string& owner_id,
-                                               const std::string& lock_key, int64_t min_revision) {
+Result<RevisionAllocator::Lock> RevisionAllocator::AcquireLock(const std::string& owner_id,
+                                                               const std::string& lock_key,
+                                                               int64_t min_revision,
+                                                               const Lock& request) {
   const std::string key = kRevisionKeyPrefix + owner_id;
   for (const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
        std::chrono::steady_clock::now() < deadline;
@@ -85,13 +107,19 @@ Result<int64_t> RevisionAllocator::AcquireLock(const std::string& owner_id,
     const int64_t time_ms = read.cluster_time_ms;
     if (OwnerEntry::ParseValue(FindExactValue(read.entries, key)).IsLocked(lock_key, time_ms))
       continue;
-    Result<int64_t> revision = ChangeEntry(owner_id, [=](OwnerEntry& entry) -> Status {
+    const Result<OwnerEntry> changed = ChangeEntry(owner_id, [=](OwnerEntry& entry) -> Status {
       if (entry.IsLocked(lock_key, time_ms)) return MakeError(ErrorCode::kBusy, "It is locked.");
       entry.RaiseRevision(min_revision);
-      entry.locks[lock_key] = {entry.revision, time_ms + kLockLifetimeMs};
+      Lock& lock = entry.locks[lock_key];
+      if (lock.variant != request.variant) lock = request;
+      lock.revision = entry.revision;
+      lock.expiry_cluster_time_ms =
+          time_ms + (request.file_id.empty() ? kLockLifetimeMs : kCreationLockLifetimeMs);
+      entry.LimitLockCount(time_ms);
       return {};
     });
-    if (revision || revision.error().code != ErrorCode::kBusy) return revision;
+    if (changed) return changed->locks.at(lock_key);
+    if (changed.error().code != ErrorCode::kBusy) return std::unexpected(changed.error());
   }
   return MakeWaitTimeoutError();
 }
@@ -99,14 +127,31 @@ Result<int64_t> RevisionAllocator::AcquireLock(const std::string& owner_id,
 Status RevisionAllocator::RunExclusively(const std::string& owner_id, const std::string& lock_name,
                                          int64_t min_revision,
                                          const std::function<Status(int64_t)>& change) {
-  const std::string lock_key = EncodeHex(ComputeSha256(lock_name)).substr(0, 16);
-  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t revision, AcquireLock(owner_id, lock_key, min_revision));
-  const Status status = change(revision);
-  const Result<int64_t> release = ChangeEntry(owner_id, [=](OwnerEntry& entry) -> Status {
+  return RunWithLock(owner_id, lock_name, min_revision, {},
+                     [&](const Lock& lock) { return change(lock.revision); });
+}
+
+Status RevisionAllocator::RunCreation(
+    const std::string& owner_id, const std::string& lock_name, const std::string& variant,
+    const std::string& file_id, const std::function<Status(int64_t, const std::string&)>& change) {
+  return RunWithLock(owner_id, lock_name, 0,
+                     {.file_id = file_id, .variant = ComputeDigest(variant)},
+                     [&](const Lock& lock) { return change(lock.revision, lock.file_id); });
+}
+
+Status RevisionAllocator::RunWithLock(const std::string& owner_id, const std::string& lock_name,
+                                      int64_t min_revision, const Lock& request,
+                                      const std::function<Status(const Lock&)>& change) {
+  const std::string lock_key = ComputeDigest(lock_name);
+  SEQSPLIT_ASSIGN_OR_RETURN(const Lock held,
+                            AcquireLock(owner_id, lock_key, min_revision, request));
+  const Status status = change(held);
+  const Result<OwnerEntry> release = ChangeEntry(owner_id, [=](OwnerEntry& entry) -> Status {
     const auto lock = entry.locks.find(lock_key);
-    if (lock == entry.locks.end() || lock->second.revision != revision)
+    if (lock == entry.locks.end() || lock->second.revision != held.revision)
       return MakeError(ErrorCode::kConflict, "The lock has expired.");
-    entry.locks.erase(lock);
+    lock->second.expiry_cluster_time_ms = 0;
+    if (status || held.file_id.empty()) entry.locks.erase(lock);
     return {};
   });
   SEQSPLIT_RETURN_IF_ERROR(status);

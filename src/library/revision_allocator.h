@@ -20,14 +20,27 @@ class RevisionAllocator {
   Status RunExclusively(const std::string& owner_id, const std::string& lock_name,
                         int64_t min_revision, const std::function<Status(int64_t)>& change);
 
+  // The same for a change that creates a file, and can complete after it has failed or lost its
+  // lock. `change` gets `file_id`, or else that of an attempt with the same `lock_name` and
+  // `variant` which has not succeeded. So all attempts write one file, and the lock is taken over
+  // sooner.
+  Status RunCreation(const std::string& owner_id, const std::string& lock_name,
+                     const std::string& variant, const std::string& file_id,
+                     const std::function<Status(int64_t, const std::string&)>& change);
+
  private:
+  struct Lock;
   struct OwnerEntry;
 
-  // Applies `change` to the owner's entry, and returns the entry's revision afterwards.
-  Result<int64_t> ChangeEntry(const std::string& owner_id,
-                              std::function<Status(OwnerEntry&)> change);
-  Result<int64_t> AcquireLock(const std::string& owner_id, const std::string& lock_key,
-                              int64_t min_revision);
+  // Applies `change` to the owner's entry, and returns the entry afterwards.
+  Result<OwnerEntry> ChangeEntry(const std::string& owner_id,
+                                 std::function<Status(OwnerEntry&)> change);
+  // Only the `file_id` and `variant` of `request` count.
+  Result<Lock> AcquireLock(const std::string& owner_id, const std::string& lock_key,
+                           int64_t min_revision, const Lock& request);
+  Status RunWithLock(const std::string& owner_id, const std::string& lock_name,
+                     int64_t min_revision, const Lock& request,
+                     const std::function<Status(const Lock&)>& change);
 
   ClusterClient& client_;
   std::timed_mutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.

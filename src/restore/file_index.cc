@@ -6,6 +6,8 @@
 #include "cluster/listed_metadata.h"
 #include "cluster/merge/merge_rules.h"
 #include "library/blob_records.h"
+#include "library/edit_markers.h"
+#include "library/object_deletions.h"
 
 namespace seqsplit {
 
@@ -26,6 +28,13 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
     blob.identity_key = FormatConversationKey(GetFileIdentityPrincipal(owner_id),
                                               HashConversation(GetFirstVersionId(*file)));
   }
+  blob.blob_id = file->blob_id;
+  if (IsInternalPurpose(file->purpose)) {
+    blob.internal_file = std::make_unique<FileInfo>(*file);
+    blob.internal_file->owner_id = owner_id;
+  } else if (IsMatterPrincipal(owner_id)) {
+    blob.file_id = file->id;
+  }
   // Every manifest of a blob has the same parts.
   blob.description =
       fmt::format("{} {:?} of {}", IsInternalPurpose(file->purpose) ? "a change of" : "the file",
@@ -34,16 +43,45 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
   std::ranges::copy(file->text_part_ids, std::back_inserter(blob.part_ids));
 }
 
-void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries) {
+void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries, int64_t complete_time_ms) {
   for (const wire::CatalogEntry& entry : entries) {
-    if (!IsBlobMarker(entry)) continue;
+    const std::string& key = entry.key();
+    if (!IsBlobMarker(entry)) {
+      if (key.starts_with(kObjectDeletionKeyPrefix)) {
+        deletion_keys_.insert(key.substr(0, key.rfind('/') + 1));
+      } else if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(key)) {
+        deletion_keys_.insert(key);
+      }
+      continue;
+    }
     Blob& blob = blobs_[entry.key()];
     if (const std::optional<std::string> successor_key = ParseSuccessorKey(entry)) {
       blob.successor_keys.insert(*successor_key);
     } else {
       blob.is_deleted = true;
+      blob.has_certain_marker |= entry.version() <= complete_time_ms;
     }
   }
+}
+
+std::vector<std::string> FileIndex::KeepLastVersions() {
+  std::vector<const FileInfo*> files;
+  for (auto& [key, blob] : blobs_) {
+    if (blob.internal_file && IsWhole(blob)) files.push_back(blob.internal_file.get());
+  }
+  std::vector<std::string> warnings;
+  for (const FileInfo* file : SelectLastVersions(files)) {
+    Blob& blob = blobs_[FormatBlobMarkerKey(*file)];
+    if (!blob.is_deleted || blob.has_certain_marker ||
+        deletion_keys_.contains(FormatStepMarkerKey(*file)) ||
+        deletion_keys_.contains(FormatObjectDeletionPrefix(*file)))
+      continue;
+    blob.is_deleted = false;
+    blob.is_marker_ignored = true;
+    if (std::string warning = FormatKeptObjectWarning(*file); !warning.empty())
+      warnings.push_back(std::move(warning));
+  }
+  return warnings;
 }
 
 void FileIndex::AddHolder(const std::string& response_id, size_t input_index) {
@@ -58,6 +96,13 @@ void FileIndex::GroupVersions() {
     IsReplaced(blob);  // It sets `identity_key`.
     if (!blob.identity_key.empty()) versions_[blob.identity_key].add_blob_keys(key);
   }
+  // Each round doubles the length that a link spans, and a cycle needs no special case.
+  for (size_t length = 1; length < blobs_.size(); length *= 2) {
+    for (auto& [key, blob] : blobs_) {
+      if (blob.successor != nullptr && blob.successor->successor != nullptr)
+        blob.successor = blob.successor->successor;
+    }
+  }
 }
 
 void FileIndex::MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index) {
@@ -69,6 +114,11 @@ void FileIndex::MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_
     if (versions != versions_.end() && std::ranges::any_of(versions->second.blob_keys(), is_held))
       versions->second.set_is_kept(true);
   }
+}
+
+bool FileIndex::IsAmbiguous(const Blob& blob) {
+  return blob.is_deleted && !blob.has_certain_marker &&
+         (blob.description.empty() || (blob.internal_file && blob.is_whole != true));
 }
 
 bool FileIndex::IsWhole(Blob& blob) const {
@@ -95,6 +145,7 @@ bool FileIndex::IsReplaced(Blob& blob) {
       if (successor.is_deleted || IsWhole(successor) || successor.is_replaced == true) {
         is_replaced = true;
         current.identity_key = successor.identity_key;
+        current.successor = &successor;
       } else if (!successor.is_replaced && !visited.contains(&successor)) {
         pending = &successor;
       }
@@ -110,8 +161,15 @@ bool FileIndex::IsReplaced(Blob& blob) {
 }
 
 bool FileIndex::IsDependentMarker(const wire::CatalogEntry& entry) const {
-  return entry.kind() == wire::CatalogEntry::DELETION &&
-         (records_.contains(entry.key()) || ParseSuccessorKey(entry));
+  if (entry.kind() != wire::CatalogEntry::DELETION) return false;
+  const auto blob = blobs_.find(entry.key());
+  return records_.contains(entry.key()) || ParseSuccessorKey(entry) ||
+         (blob != blobs_.end() && (blob->second.is_marker_ignored || IsAmbiguous(blob->second)));
+}
+
+bool FileIndex::IsAmbiguousMarker(const wire::CatalogEntry& entry) const {
+  const auto blob = blobs_.find(entry.key());
+  return blob != blobs_.end() && IsAmbiguous(blob->second) && !ParseSuccessorKey(entry);
 }
 
 bool FileIndex::IsReplacementApplicable(const std::string& marker_key) {
@@ -121,8 +179,9 @@ bool FileIndex::IsReplacementApplicable(const std::string& marker_key) {
 
 FileIndex::RecordRole FileIndex::ClassifyRecord(const std::string& response_id) {
   const auto record = records_.find(response_id);
-  if (record == records_.end() || record->second.blob->is_deleted) return RecordRole::kOrdinary;
+  if (record == records_.end()) return RecordRole::kOrdinary;
   Blob& blob = *record->second.blob;
+  if (blob.is_deleted) return IsAmbiguous(blob) ? RecordRole::kReplaced : RecordRole::kOrdinary;
   if (IsReplaced(blob)) return RecordRole::kReplaced;
   if (!IsWhole(blob)) return RecordRole::kPartial;
   return record->second.is_manifest ? RecordRole::kManifest : RecordRole::kOrdinary;
@@ -138,11 +197,18 @@ void FileIndex::AddIdentityKeys(wire::MergeBatch& batch) const {
       (*batch.mutable_file_versions())[versions->first] = versions->second;
   };
   for (const wire::RecordCopy& copy : batch.records()) {
-    if (const auto record = records_.find(copy.metadata().response_id()); record != records_.end())
-      add_key(record->first, *record->second.blob);
+    const auto record = records_.find(copy.metadata().response_id());
+    if (record == records_.end()) continue;
+    const Blob& blob = *record->second.blob;
+    add_key(record->first, blob);
+    if (!blob.file_id.empty()) (*batch.mutable_file_ids())[record->first] = blob.file_id;
   }
   for (const wire::CatalogEntry& entry : batch.entries()) {
-    if (ParseSuccessorKey(entry)) add_key(entry.key(), blobs_.at(entry.key()));
+    if (!ParseSuccessorKey(entry)) continue;
+    const Blob& blob = blobs_.at(entry.key());
+    add_key(entry.key(), blob);
+    if (const Blob* last = blob.successor; last != nullptr && !last->is_deleted && !last->successor)
+      (*batch.mutable_successor_blob_ids())[entry.key()] = last->blob_id;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "cluster/merge.pb.h"
+#include "library/library_reader.h"
 
 namespace seqsplit {
 
@@ -20,32 +22,39 @@ class FileIndex {
     kOrdinary,  // Also a part of a whole file, or any record of a deleted one.
     kManifest,  // Of a whole file. It must follow the parts.
     kPartial,   // The inputs lack another record of its file.
-    kReplaced,  // IsReplacementApplicable accepts the marker of its file.
+    kReplaced,  // IsReplacementApplicable or IsAmbiguousMarker accepts the marker of its file.
   };
 
-  // Call these two with the contents of all inputs before the others.
+  // Call these two with the contents of all inputs before the others. The inputs have every version
+  // that the cluster of `entries` stored up to the cluster time `complete_time_ms`.
   void AddRecord(const wire::RecordCopy& record);
-  void AddEntries(std::span<const wire::CatalogEntry> entries);
+  void AddEntries(std::span<const wire::CatalogEntry> entries,
+                  int64_t complete_time_ms = INT64_MAX);
 
   // Call it after AddRecord, for each input that has the record.
   void AddHolder(const std::string& response_id, size_t input_index);
 
-  // Call these two after all calls of the above, in this order. The second takes each input's
-  // `entries`.
+  // Call these three after all calls of the above, in this order. The first ignores the ambiguous
+  // markers of last versions, and returns the warnings. The third takes each input's `entries`.
+  std::vector<std::string> KeepLastVersions();
   void GroupVersions();
   void MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index);
 
   RecordRole ClassifyRecord(const std::string& response_id);
 
   // True if `entry` is the marker of a replaced blob, or of one record of a blob. A store of
-  // release 0.3.0 writes the second kind without kBlobRecordMarkerValue.
+  // release 0.3.0 writes the second kind without kBlobRecordMarkerValue. Also true if it is
+  // ambiguous or ignored.
   bool IsDependentMarker(const wire::CatalogEntry& entry) const;
+
+  // True if `entry` is an ambiguous marker, and the inputs lack a record of its blob. Only the
+  // cluster into which they are merged can know that.
+  bool IsAmbiguousMarker(const wire::CatalogEntry& entry) const;
 
   // True if the successors of the blob with `marker_key` lead to a whole or a deleted one.
   bool IsReplacementApplicable(const std::string& marker_key);
 
-  // Adds the identities of the batch's files and replacements to its `file_identity_keys` and
-  // `file_versions`.
+  // Fills the batch's `file_identity_keys`, `file_versions`, `file_ids` and `successor_blob_ids`.
   void AddIdentityKeys(wire::MergeBatch& batch) const;
 
   // Returns a description of the file if `response_id` is a manifest, and otherwise an empty
@@ -56,10 +65,17 @@ class FileIndex {
   struct Blob {
     std::string description;   // Empty without a manifest.
     std::string identity_key;  // Of a replaced blob, it becomes that of its successor.
+    std::string file_id;       // Of an ordinary file of a matter.
+    std::string blob_id;
+    std::unique_ptr<FileInfo> internal_file;
     std::vector<std::string> part_ids;
+    Blob* successor =
+        nullptr;  // Of a replaced blob. After GroupVersions, the last one of its chain.
     std::set<std::string> successor_keys;
     std::set<size_t> input_indices;  // Of the inputs with a manifest.
     bool is_deleted = false;
+    bool has_certain_marker = false;
+    bool is_marker_ignored = false;
     std::optional<bool> is_whole;  // These two are computed at their first use.
     std::optional<bool> is_replaced;
   };
@@ -68,12 +84,15 @@ class FileIndex {
     bool is_manifest = false;
   };
 
+  static bool IsAmbiguous(const Blob& blob);
   bool IsWhole(Blob& blob) const;
   bool IsReplaced(Blob& blob);
 
   std::map<std::string, Blob> blobs_;                   // By the key of their marker.
   std::map<std::string, IndexedRecord> records_;        // By response ID.
   std::map<std::string, wire::FileVersions> versions_;  // By identity key.
+  // The keys of the markers of conversations, and those of deleted objects up to their last slash.
+  std::set<std::string> deletion_keys_;
 };
 
 }  // namespace seqsplit

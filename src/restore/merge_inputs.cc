@@ -12,8 +12,10 @@
 #include "backup/chunk_file.h"
 #include "base/file.h"
 #include "base/posix_file.h"
+#include "base/wall_clock.h"
 #include "cluster/library_keys.h"
 #include "cluster/merge/merge_rules.h"
+#include "cluster/replication/store_directory.h"
 #include "library/backup_hold.h"
 #include "node/node_settings.h"
 #include "restore/store_salvage.h"
@@ -89,6 +91,30 @@ void ConvertDeferredMarker(wire::CatalogEntry& entry) {
   std::string owner_id = conversation->first;
   owner_id.resize(owner_id.size() - kDeferredMarkerPrincipalSuffix.size());
   entry.set_key(FormatConversationKey(GetBlobPrincipal(owner_id), conversation->second));
+}
+
+// Returns a cluster time up to which `inputs` have every record of the cluster of `source`.
+int64_t FindCompleteTime(const std::vector<MergeInputs::Input>& inputs,
+                         const MergeInputs::Input& source) {
+  constexpr int64_t kMaxBackupDurationMs = std::chrono::hours(6) / std::chrono::milliseconds(1);
+  int64_t time_ms = 0;
+  std::set<std::string> node_ids;
+  for (const MergeInputs::Input& input : inputs) {
+    if (input.restore_version != source.restore_version) continue;
+    const SourceDescription& description = input.description;
+    if (!description.is_archive) {
+      node_ids.insert(description.node_id);
+      continue;
+    }
+    // An archive has the time of its last page, and the audit log's batches in its first one.
+    time_ms = std::max(time_ms, description.cluster_time_ms - kMaxBackupDurationMs);
+    for (const wire::CatalogEntry& entry : description.entries) {
+      if (entry.kind() == wire::CatalogEntry::AUDIT) time_ms = std::max(time_ms, entry.version());
+    }
+  }
+  const int64_t missing_count =
+      source.description.configuration.nodes_size() - std::ssize(node_ids);
+  return !node_ids.empty() && missing_count < kReplicaCount ? INT64_MAX : time_ms;
 }
 
 bool IsInFirstBatch(const wire::CatalogEntry& entry) {
@@ -171,7 +197,12 @@ Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options
     scans.pop_front();
   }
   for (std::future<Status>& scan : scans) SEQSPLIT_RETURN_IF_ERROR(scan.get());
-  for (const Input& input : result->inputs_) result->files_.AddEntries(input.description.entries);
+  for (Input& input : result->inputs_) {
+    input.complete_time_ms = FindCompleteTime(result->inputs_, input);
+    result->files_.AddEntries(input.description.entries, input.complete_time_ms);
+  }
+  for (const std::string& warning : result->files_.KeepLastVersions())
+    result->ReportWarning(warning);
   result->files_.GroupVersions();
   for (size_t index = 0; const Input& input : result->inputs_)
     result->files_.MarkKeptFiles(input.description.entries, index++);
@@ -196,9 +227,16 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
   Input& input = inputs_[index];
   input.source = fs::is_directory(path) ? CreateDirectorySource(path, directory)
                                         : CreateArchiveSource(path, options_.passphrase, directory);
+  RecordTimes record_times;
+  int64_t latest_unix_ms = ReadWallClockMs();
   const auto index_record = [&](const wire::RecordMetadata& metadata, const wire::RecordCopy* copy,
                                 bool is_committed) {
     if (metadata.is_temporary()) return;
+    if (metadata.generation_id() != 0) {
+      int64_t& time_ms = record_times[metadata.created_cluster_id()];
+      time_ms = std::max(time_ms, metadata.created_cluster_time_ms());
+      latest_unix_ms = std::max(latest_unix_ms, metadata.created_unix_ms() + 1);
+    }
     const std::lock_guard lock(scan_mutex_);
     IndexedRecord& record = records_[metadata.response_id()];
     wire::RecordMetadata merged = metadata;
@@ -215,6 +253,11 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
   };
   SEQSPLIT_ASSIGN_OR_RETURN(input.description, input.source->ScanContents(index_record));
   std::ranges::for_each(input.description.entries, ConvertDeferredMarker);
+  for (const auto& [cluster_id, time_ms] : record_times)
+    input.description.entries.push_back(BuildRecordTimeEntry(cluster_id, time_ms));
+  // A bulk deletion needs a time after the records'. A later one, of a clock that was ahead, would
+  // expire the cluster's own records when a merge advances its cluster time.
+  input.description.latest_unix_ms = std::min(input.description.latest_unix_ms, latest_unix_ms);
   input.restore_version = FindRestoreVersion(input.description.entries);
   for (const std::string& damage : input.description.damage_descriptions) {
     if (!options_.accepts_loss) {
@@ -237,7 +280,7 @@ Status MergeInputs::VisitBatches(const BatchHandler& visit) {
     SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
     for (const wire::CatalogEntry& entry : entries) {
       if (IsInFirstBatch(entry) || entry.kind() == wire::CatalogEntry::CANCELLATION ||
-          files_.IsDependentMarker(entry))
+          files_.IsDependentMarker(entry) || IsAmbiguousRecordMarker(input, entry))
         continue;
       SEQSPLIT_RETURN_IF_ERROR(writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
     }
@@ -245,25 +288,52 @@ Status MergeInputs::VisitBatches(const BatchHandler& visit) {
   }
   SEQSPLIT_RETURN_IF_ERROR(WriteVocabularies(writer));
   SEQSPLIT_RETURN_IF_ERROR(WriteRecords(writer));
-  SEQSPLIT_RETURN_IF_ERROR(WriteReplacements(writer));
+  SEQSPLIT_RETURN_IF_ERROR(WriteLateMarkers(writer));
   return writer.WaitForVisit();
 }
 
-Status MergeInputs::WriteReplacements(BatchWriter& writer) {
-  for (const Input& input : inputs_) {
-    for (const wire::CatalogEntry& entry : input.description.entries) {
-      if (!ParseSuccessorKey(entry) || !files_.IsReplacementApplicable(entry.key())) continue;
-      SEQSPLIT_RETURN_IF_ERROR(writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
+bool MergeInputs::IsAmbiguousRecordMarker(const Input& input,
+                                          const wire::CatalogEntry& entry) const {
+  if (entry.kind() != wire::CatalogEntry::DELETION || entry.version() <= input.complete_time_ms ||
+      ParseConversationKey(entry.key()))
+    return false;
+  const auto record = records_.find(entry.key());
+  return record == records_.end() || record->second.token_count < 0;
+}
+
+Status MergeInputs::WriteLateMarkers(BatchWriter& writer) {
+  const auto write_markers = [&](const auto& is_selected, bool are_ambiguous) -> Status {
+    for (const Input& input : inputs_) {
+      for (const wire::CatalogEntry& entry : input.description.entries) {
+        if (!is_selected(input, entry)) continue;
+        writer.GetBatch().set_has_ambiguous_markers(are_ambiguous);
+        SEQSPLIT_RETURN_IF_ERROR(
+            writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
+      }
+      SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
     }
-    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
-  }
-  return {};
+    return {};
+  };
+  const auto is_replacement = [&](const Input&, const wire::CatalogEntry& entry) {
+    return ParseSuccessorKey(entry) && files_.IsReplacementApplicable(entry.key());
+  };
+  const auto is_ambiguous = [&](const Input&, const wire::CatalogEntry& entry) {
+    return files_.IsAmbiguousMarker(entry);
+  };
+  SEQSPLIT_RETURN_IF_ERROR(write_markers(is_replacement, /*are_ambiguous=*/false));
+  SEQSPLIT_RETURN_IF_ERROR(write_markers(is_ambiguous, /*are_ambiguous=*/true));
+  return write_markers(std::bind_front(&MergeInputs::IsAmbiguousRecordMarker, this),
+                       /*are_ambiguous=*/false);
+}
+
+void MergeInputs::ReportWarning(const std::string& warning) {
+  if (reported_warnings_.insert(warning).second) options_.report(warning);
 }
 
 void MergeInputs::ReportOmittedRecord(const std::string& response_id) {
   const std::string description = files_.DescribeFile(response_id);
-  if (description.empty() || !reported_files_.insert(description).second) return;
-  options_.report(
+  if (description.empty()) return;
+  ReportWarning(
       fmt::format("Warning: {} is left out, because the inputs lack a part of it. If another node "
                   "has that, merge both directories in one command.",
                   description));

@@ -39,6 +39,7 @@ class MergeInputs {
     std::unique_ptr<MergeSource> source;
     SourceDescription description;
     int64_t restore_version = 0;
+    int64_t complete_time_ms = 0;  // As in FileIndex::AddEntries.
   };
 
   // Reads every input completely. Fails with kDataCorrupt if one is truncated or damaged. It copies
@@ -57,6 +58,9 @@ class MergeInputs {
   // Warns if the record, one of a batch's `partial_file_record_ids`, is a manifest. Only `visit`
   // may call this.
   void ReportOmittedRecord(const std::string& response_id);
+
+  // Reports `warning` unless this has done so. Only `visit` may call it.
+  void ReportWarning(const std::string& warning);
 
   // Returns the records that an input knows of, and that no input has an intact copy of.
   std::vector<wire::RecordMetadata> ListRecordsWithoutCopy() const;
@@ -77,7 +81,10 @@ class MergeInputs {
   Status ScanInput(const std::filesystem::path& path, size_t index);
   Status WriteVocabularies(BatchWriter& writer) const;
   Status WriteRecords(BatchWriter& writer);
-  Status WriteReplacements(BatchWriter& writer);
+  Status WriteLateMarkers(BatchWriter& writer);
+  // True if `entry` is the marker of one record, which no input has. A store of release 0.3.0 can
+  // have added it to an ambiguous marker, so it must follow those.
+  bool IsAmbiguousRecordMarker(const Input& input, const wire::CatalogEntry& entry) const;
 
   const MergeInputOptions options_;
   const std::filesystem::path temporary_directory_;
@@ -85,7 +92,7 @@ class MergeInputs {
   std::mutex scan_mutex_;                         // Guards `records_` while the inputs are scanned.
   std::map<std::string, IndexedRecord> records_;  // By response ID.
   FileIndex files_;                               // Guarded likewise.
-  std::set<std::string> reported_files_;
+  std::set<std::string> reported_warnings_;
 };
 
 }  // namespace seqsplit

@@ -11,6 +11,7 @@
 #include "base/crypto.h"
 #include "cluster/catalog/offline_changes.h"
 #include "cluster/cluster_settings.h"
+#include "cluster/library_keys.h"
 #include "node/node_settings.h"
 #include "store/record_store.h"
 
@@ -65,8 +66,20 @@ class StoreBuilder {
       SEQSPLIT_RETURN_IF_ERROR(SaveVocabularyFile(directory_ / kVocabularyDirectoryName, file));
     std::vector<StoreCommand> commands;
     for (wire::RecordCopy& record : *batch.mutable_records()) {
+      const wire::RecordMetadata metadata = record.metadata();
       std::optional<wire::RecordCopy> copy =
           SelectMergedRecord(catalog_, clock_, batch, std::move(record));
+      // An earlier cluster's erasure of a matter covers a blob's parts, which precede its
+      // manifests, but not a later cluster's manifests.
+      if (IsBlobPrincipal(metadata.principal())) {
+        const std::string key =
+            FormatConversationKey(metadata.principal(), metadata.conversation_hash());
+        const bool is_owner_erased =
+            catalog_.IsDeleted(FormatConversationKey(metadata.principal(), kAllRecordsHash));
+        if (!copy && is_owner_erased && !catalog_.IsDeleted(metadata.response_id()))
+          erased_blob_keys_.insert(key);
+        if (erased_blob_keys_.contains(key)) copy.reset();
+      }
       ++(copy ? summary_.record_count : summary_.erased_record_count);
       if (!copy) continue;
       WriteStoredRecord write;
@@ -93,6 +106,7 @@ class StoreBuilder {
         summary_.lost_response_ids.push_back(record.response_id());
     }
     SEQSPLIT_RETURN_IF_ERROR(WriteSettings(cluster.settings));
+    WriteRegistry(kHasRecordTimesKey, "true");
     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryChange change,
                               BuildAdminKeyChange(HashApiKey(cluster.admin_api_key)));
     for (const auto& [key, value] : change.writes) WriteRegistry(key, value);
@@ -159,13 +173,16 @@ class StoreBuilder {
     return {};
   }
 
-  // Returns null if every person whom an initial key created has been purged.
+  // Returns null if every person whom an initial key created has been purged, or is no admin any
+  // more.
   const Person* FindFirstAdmin(const std::vector<Person>& people) const {
     const Person* first_admin = nullptr;
     int64_t first_version = std::numeric_limits<int64_t>::max();
     for (const Person& person : people) {
       const Principal& key = person.keys.front();
-      if (key.role != Role::kAdmin || key.name != kInitialAdminName) continue;
+      if (key.role != Role::kAdmin || key.name != kInitialAdminName ||
+          person.keys.back().role != Role::kAdmin)
+        continue;
       const int64_t version = catalog_.Find(kRegistry, key.registry_key)->version();
       if (version >= first_version) continue;
       first_admin = &person;
@@ -211,6 +228,7 @@ class StoreBuilder {
   Catalog catalog_;
   const RegistryReader read_registry_ = std::bind_front(&Catalog::ListRegistry, &catalog_);
   RestoreSummary summary_;
+  std::set<std::string> erased_blob_keys_;
 };
 
 }  // namespace

@@ -3,7 +3,7 @@
 import signal
 
 from api.test_stated_limits import get_key_status
-from known_issues import check_known_issue, mark_known_issue, run_disabled_test
+from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until
 from records.test_majority import create_key, run_only
 
@@ -22,10 +22,3 @@ def test_replaced_majority_that_reaches_no_successor_accepts_no_revoked_key(star
     wait_until(lost_nodes[0].is_ready)
     status = get_key_status(lost_nodes[0], key)
     check_known_issue(status != 200, f"status {status}")
-
-
-@mark_known_issue("the record precedes the marker by cluster time and by the clock that was ahead")
-def test_merged_bulk_deletion_keeps_later_records_of_a_predecessor_that_was_off():
-    output = run_disabled_test("replication_test", "KeepsLaterRecordsOfAPredecessorThatWasOff")
-    check_known_issue("the later record is erased" not in output, output)
-    assert "PASSED  ] 1 test" in output

@@ -5,10 +5,9 @@ import random
 import time
 
 import pytest
-from known_issues import check_known_issue, mark_known_issue, poll_until
+from known_issues import check_known_issue, mark_known_issue
 from library_support import LibraryUser
 from local_cluster import LocalCluster
-from review_support import MatterEditor
 
 from known_bugs.test_known_memory import open_unread_request
 
@@ -18,21 +17,6 @@ def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("library") / "cluster"
     with LocalCluster(directory, "--encoder", "random:tiny", node_count=2) as started_cluster:
         yield started_cluster
-
-
-@mark_known_issue("each update leaves its predecessor's manifest, which every node lists")
-def test_attribute_updates_leave_no_record_each(cluster):
-    editor = MatterEditor(LibraryUser(cluster, "Ana"))
-    file_id = editor.upload_file("lease.txt", "The rent is 900.")
-
-    def count_records():
-        return cluster.nodes[0].request_json("/v1/cluster")["storage"]["record_count"]
-
-    initial_count = count_records()
-    for index in range(20):
-        editor.set_file_state(file_id, index)
-    is_bounded = poll_until(lambda: count_records() < initial_count + 10, 3)
-    check_known_issue(is_bounded, f"{count_records() - initial_count} records were added")
 
 
 @mark_known_issue("the write timeout of 30 s counts from the start of the reply")

@@ -1,7 +1,10 @@
 #include "api/library/creation_key.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/wall_clock.h"
 #include "library/library.h"
 
 namespace seqsplit {
@@ -10,6 +13,7 @@ namespace {
 constexpr size_t kKeyDigitCount = 9;
 constexpr size_t kParameterDigitCount = 4;
 constexpr size_t kDigitCount = kKeyDigitCount + kParameterDigitCount;
+constexpr size_t kMaxRequestDigestCount = 64;
 
 }  // namespace
 
@@ -28,6 +32,21 @@ ApiResult<bool> CreationKey::MatchId(std::string_view id) const {
                       "This Idempotency-Key was used for a request with other parameters.");
 }
 
+bool CreationKey::HasChangedFile(const FileInfo& file) const {
+  const std::string digest = key_digits + parameter_digits;
+  return !digest.empty() &&
+         (file.id.ends_with(digest) || std::ranges::count(file.request_digests, digest) > 0);
+}
+
+bool CreationKey::RecordRequest(FileInfo& file) const {
+  if (key_digits.empty()) return true;
+  if (HasChangedFile(file)) return false;
+  std::vector<std::string>& digests = file.request_digests;
+  if (digests.size() >= kMaxRequestDigestCount) digests.erase(digests.begin());
+  digests.push_back(key_digits + parameter_digits);
+  return true;
+}
+
 ApiError CreationKey::MarkUnconfirmed(ApiError error) const {
   if (!key_digits.empty() || error.status < 500) return error;
   error.is_repeat_unsafe = true;
@@ -35,9 +54,15 @@ ApiError CreationKey::MarkUnconfirmed(ApiError error) const {
   return error;
 }
 
+bool IsWithinSdkRetryPeriod(int64_t unix_ms) {
+  // The SDK's default timeout is 10 minutes.
+  return std::chrono::milliseconds(ReadWallClockMs() - unix_ms) < std::chrono::minutes(11);
+}
+
 CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters) {
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
-  if (key.empty()) return {};
+  const std::string retry_count = context.GetRequest().GetHeader("x-stainless-retry-count");
+  if (key.empty()) return {.is_sdk_retry = !retry_count.empty() && retry_count != "0"};
   const std::string key_hash = EncodeHex(ComputeSha256(context.principal.id + "\n" + key));
   return {
       key_hash.substr(0, kKeyDigitCount),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/routes/route.h"
+#include "library/library_reader.h"
 
 namespace seqsplit {
 
@@ -10,6 +11,8 @@ namespace seqsplit {
 struct CreationKey {
   std::string key_digits;  // Both are empty without the header.
   std::string parameter_digits;
+  // The request has no key, and OpenAI's SDK states that it is a retry, as after a lost reply.
+  bool is_sdk_retry = false;
 
   std::string GenerateId(std::string_view prefix) const;
 
@@ -17,9 +20,18 @@ struct CreationKey {
   // request had other parameters.
   ApiResult<bool> MatchId(std::string_view id) const;
 
+  // A request that sets the attributes of a stored file cannot put its key into the ID. So a file
+  // has the digits of its latest such requests.
+  bool HasChangedFile(const FileInfo& file) const;
+  // Returns false if `file` has this request already, which then must change nothing.
+  bool RecordRequest(FileInfo& file) const;
+
   // For a failure after which the object can exist: without a key, a repeat would create another.
   ApiError MarkUnconfirmed(ApiError error) const;
 };
+
+// True if the first attempt of an SDK's retry can have created an object at `unix_ms`.
+bool IsWithinSdkRetryPeriod(int64_t unix_ms);
 
 CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters);
 

@@ -70,6 +70,8 @@ ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
   FileOwners owners;
   for (std::optional<std::chrono::steady_clock::time_point> deadline;;) {
     SEQSPLIT_ASSIGN_OR_RETURN(owners, ListFileOwners(library, user, context.id));
+    if (!deadline && !owners.editable_ids.empty())
+      SEQSPLIT_RETURN_IF_ERROR(library.RecordDeletionOfCopies(user, context.id));
     for (const std::string& owner_id : owners.editable_ids) {
       const Status status = library.DeleteFile(user, owner_id, context.id);
       if (!status && status.error().code != ErrorCode::kNotFound)
@@ -77,7 +79,7 @@ ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
       has_deleted |= status.has_value();
     }
     for (const FileInfo& copy : owners.unfinished_copies) {
-      SEQSPLIT_RETURN_IF_ERROR(library.DeleteLoggedWrite(user, copy));
+      SEQSPLIT_RETURN_IF_ERROR(library.DeleteBlob(user, copy));
       has_deleted = true;
     }
     if (owners.editable_ids.empty() && owners.unfinished_copies.empty()) break;

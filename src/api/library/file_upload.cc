@@ -3,13 +3,11 @@
 #include <algorithm>
 
 #include "api/http/multipart_form.h"
-#include "api/library/creation_key.h"
 #include "api/library/library_format.h"
 #include "api/library/sync_sources.h"
 #include "api/requests/document_conversion.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
-#include "base/wall_clock.h"
 #include "library/file_text.h"
 #include "tokenizer/utf8.h"
 
@@ -37,6 +35,7 @@ struct Upload {
   std::string_view bytes;  // A view of the request's body.
   json sync_source;
   CreationKey key;
+  bool is_sdk_retry = false;  // Set only without a key and a path.
 };
 
 bool AreValidAttributes(const json& attributes) {
@@ -49,6 +48,11 @@ bool AreValidAttributes(const json& attributes) {
       return false;
   }
   return attributes.dump().size() <= kMaxAttributesJsonBytes;
+}
+
+json GetPath(const FileInfo& file) {
+  const json sources = ListSyncSources(file);
+  return (sources.empty() ? json::parse(file.attributes_json) : sources[0]).value("path", json());
 }
 
 ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& owner_id) {
@@ -93,16 +97,24 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
   upload.key = ParseCreationKey(context, json({file.sha256, file.name, file.purpose,
                                                file.attributes_json, file.text_encoding})
                                              .dump());
+  upload.is_sdk_retry = upload.key.is_sdk_retry && GetPath(file).is_null();
+  file.uploader_id = context.principal.id;
+  file.first_readable_rotation = context.principal.first_readable_rotation;
   return upload;
 }
 
-json GetPath(const FileInfo& file) {
-  const json sources = ListSyncSources(file);
-  return (sources.empty() ? json::parse(file.attributes_json) : sources[0]).value("path", json());
+bool IsRepeatable(const Upload& upload) {
+  return !GetPath(upload.file).is_null() || !upload.key.key_digits.empty() || upload.is_sdk_retry;
 }
 
-bool IsRepeatable(const Upload& upload) {
-  return !GetPath(upload.file).is_null() || !upload.key.key_digits.empty();
+// True if an earlier attempt of an SDK's retry can have stored `stored`.
+bool IsRetriedUpload(const Upload& upload, const FileInfo& stored) {
+  const auto get_fields = [](const FileInfo& file) {
+    return std::tie(file.sha256, file.name, file.purpose, file.attributes_json, file.text_encoding,
+                    file.uploader_id, file.first_readable_rotation);
+  };
+  return upload.is_sdk_retry && get_fields(stored) == get_fields(upload.file) &&
+         IsWithinSdkRetryPeriod(GetLibraryIdTime(stored.id));
 }
 
 // Adds the attributes and the sync source of `upload` to those of an equal file.
@@ -111,7 +123,7 @@ Status MergeUpload(const Upload& upload, FileInfo& stored) {
   if (!upload.sync_source.is_null())
     return ListSyncSources(stored).empty() ? Status() : SetSyncSource(stored, upload.sync_source);
   // A repeat must not revert the changes since the upload with its key.
-  if (upload.key.MatchId(stored.id).value_or(false)) return {};
+  if (!upload.key.RecordRequest(stored)) return {};
   json attributes = json::parse(stored.attributes_json);
   attributes.update(json::parse(upload.file.attributes_json));
   if (!AreValidAttributes(attributes)) {
@@ -124,8 +136,7 @@ Status MergeUpload(const Upload& upload, FileInfo& stored) {
 
 // Returns the file that an earlier upload of the same bytes stored, if that had the same path or
 // Idempotency-Key.
-ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload,
-                                                 const std::string& ignored_id = "") {
+ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload& upload) {
   const FileInfo& file = upload.file;
   const json path = GetPath(file);
   std::optional<FileInfo> equal_file;
@@ -137,9 +148,9 @@ ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload&
                       !ListSyncSources(stored).empty());
   };
   for (const auto& [id, stored] : table->files) {
-    if (id == ignored_id) continue;
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool has_key, upload.key.MatchId(id));
-    if (has_key && stored->sha256 == file.sha256) return *stored;
+    if (IsRetriedUpload(upload, *stored)) equal_file = *stored;  // The latest one.
+    SEQSPLIT_RETURN_IF_ERROR(upload.key.MatchId(id));
+    if (stored->sha256 == file.sha256 && upload.key.HasChangedFile(*stored)) return *stored;
     if (path.is_null() || stored->sha256 != file.sha256 || stored->name != file.name ||
         stored->purpose != file.purpose || GetPath(*stored) != path)
       continue;
@@ -171,16 +182,24 @@ Result<FileInfo> UpdateEqualFile(const LibraryUser& user, Library& library, cons
   });
 }
 
-// Keeps an equal file if its conversion had the same result, and otherwise replaces it.
+// Keeps an equal file if its conversion had the same result, and otherwise replaces it. A new file
+// gets the `id` of the upload's, if that is set.
 ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& library,
                                     const Upload& upload, const FileText& text) {
   const LibraryUser user = GetLibraryUser(context);
   FileInfo file = upload.file;
   // The same upload can have ended on another node during the conversion.
   SEQSPLIT_ASSIGN_OR_RETURN(std::optional<FileInfo> stored, FindEqualFile(library, upload));
-  if (!upload.key.key_digits.empty()) file.id = upload.key.GenerateId("file-");
   if (!stored) {
-    Result<FileInfo> new_file = library.StoreFile(user, std::move(file), upload.bytes, text);
+    upload.key.RecordRequest(file);
+    Result<FileInfo> new_file = library.StoreFile(user, file, upload.bytes, text);
+    if (new_file && GetPath(*new_file) != GetPath(file)) {
+      // A failed attempt has stored the ID's file, and that was moved since.
+      file.id = upload.key.GenerateId("file-");
+      new_file = library.StoreFile(user, file, upload.bytes, text);
+    } else if (new_file && new_file->attributes_json != file.attributes_json) {
+      new_file = UpdateEqualFile(user, library, upload, new_file->id);
+    }
     if (new_file || IsRepeatable(upload)) return new_file;
     return std::unexpected(upload.key.MarkUnconfirmed(new_file.error()));
   }
@@ -196,6 +215,8 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
     SEQSPLIT_RETURN_IF_ERROR(library.StoreFile(user, file, upload.bytes, text));
     return UpdateEqualFile(user, library, upload, file.id);
   }
+  if (file.id == stored->id || file.id.empty()) file.id = upload.key.GenerateId("file-");
+  upload.key.RecordRequest(file);
   SEQSPLIT_RETURN_IF_ERROR(MergeUpload(upload, *stored));
   file.attributes_json = stored->attributes_json;
   file.sync_sources_json = ListSyncSources(*stored).dump();
@@ -206,29 +227,33 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
   return file;
 }
 
-// A repeat that overlaps the first upload waits for its lock.
+// A repeat that overlaps the first upload waits for its lock, or writes the same file.
 ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Library& library,
-                                               const Upload& upload, const FileText& text) {
-  const LibraryUser user = GetLibraryUser(context);
-  const auto run_exclusively = [&](const std::function<Status(int64_t)>& change) {
-    return library.GetRevisionAllocator().RunExclusively(
-        upload.file.owner_id, upload.file.sha256 + upload.file.name, 0, change);
-  };
+                                               Upload upload, const FileText& text) {
+  FileInfo& uploaded = upload.file;
+  const json path = GetPath(uploaded);
+  const std::string lock_name =
+      json({uploaded.sha256, uploaded.name, uploaded.purpose, path,
+            path.is_null() ? upload.key.key_digits + uploaded.uploader_id : ""})
+          .dump();
   std::optional<ApiResult<FileInfo>> file;
-  const int64_t start_unix_ms = ReadWallClockMs();
-  const Status status = run_exclusively([&](int64_t) {
+  const auto store_file = [&](int64_t revision, const std::string& file_id) -> Status {
+    uploaded.id = file_id;
+    uploaded.revision = revision;
     file = StoreConversion(context, library, upload, text);
-    return Status();
-  });
+    if (*file) return {};
+    return MakeError(ErrorCode::kUnavailable, "{}", file->error().message);
+  };
+  RevisionAllocator& locks = library.GetRevisionAllocator();
+  const Status status =
+      locks.RunCreation(uploaded.owner_id, lock_name, uploaded.text_encoding + uploaded.error_code,
+                        upload.key.GenerateId("file-"), store_file);
   if (!file) return std::unexpected(status.error());
-  if (status || !*file || GetLibraryIdTime((*file)->id) < start_unix_ms) return *std::move(file);
-  // The lock has expired, so a repeat can have stored a file, whose ID its client already has.
-  const std::string new_id = (*file)->id;
-  SEQSPLIT_RETURN_IF_ERROR(run_exclusively([&](int64_t) -> Status {
-    const auto other = FindEqualFile(library, upload, /*ignored_id=*/new_id);
-    if (!other || !*other || (*other)->error_code != (*file)->error_code) return {};
-    file = UpdateEqualFile(user, library, upload, (*other)->id);
-    return *file ? library.ReplaceFile(user, upload.file.owner_id, new_id, (*other)->id) : Status();
+  if (status || !*file) return *std::move(file);
+  // The lock was taken over, so the file can have the blob of a repeat, with other attributes.
+  SEQSPLIT_RETURN_IF_ERROR(locks.RunExclusively(uploaded.owner_id, lock_name, 0, [&](int64_t) {
+    file = UpdateEqualFile(GetLibraryUser(context), library, upload, (*file)->id);
+    return Status();
   }));
   return *std::move(file);
 }
@@ -258,23 +283,26 @@ Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std:
 
 // The attributes of `source` are empty if the request has none.
 Result<FileInfo> CopyFile(const RequestContext& context, Library& library, const FileInfo& source,
-                          const std::string& matter_id) {
+                          const std::string& matter_id, const CreationKey& key) {
   const LibraryUser user = GetLibraryUser(context);
-  const std::string& attributes_json = source.attributes_json;
+  const auto set_attributes = [&](FileInfo& stored) {
+    if (!source.attributes_json.empty() && key.RecordRequest(stored))
+      SetAttributes(stored, source.attributes_json);
+    return Status();
+  };
   if (source.owner_id != matter_id) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadFileBytes(context, library, source));
     SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, source));
     FileInfo copy = source;
     copy.owner_id = matter_id;
     copy.sync_sources_json = "[]";
-    if (attributes_json.empty()) copy.attributes_json = "{}";
+    copy.attributes_json = "{}";
+    copy.request_digests.clear();
+    SEQSPLIT_RETURN_IF_ERROR(set_attributes(copy));
     SEQSPLIT_ASSIGN_OR_RETURN(copy, library.StoreCopy(user, source, std::move(copy), bytes, text));
-    if (attributes_json.empty() || copy.attributes_json == attributes_json) return copy;
+    if (FileInfo changed = copy; set_attributes(changed) && changed == copy) return copy;
   }
-  return library.UpdateFile(user, matter_id, source.id, [&](FileInfo& stored) {
-    if (!attributes_json.empty()) SetAttributes(stored, attributes_json);
-    return Status();
-  });
+  return library.UpdateFile(user, matter_id, source.id, set_attributes);
 }
 
 }  // namespace
@@ -368,7 +396,8 @@ ApiResult<std::vector<FileInfo>> FindAttachedFiles(const RequestContext& context
 
 Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
                                                       std::vector<FileInfo> files,
-                                                      std::string matter_id, std::string batch_id) {
+                                                      std::string matter_id, std::string batch_id,
+                                                      CreationKey key) {
   for (FileInfo& file : files) {
     const auto deadline = std::chrono::steady_clock::now() + kQueueTimeout;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(
@@ -377,7 +406,7 @@ Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
             context.principal.id, file.byte_count + file.text_byte_count, deadline));
     file.batch_id = batch_id;
     const auto copy_file = [&](Library& library) -> ApiResult<FileInfo> {
-      return CopyFile(context, library, file, matter_id);
+      return CopyFile(context, library, file, matter_id, key);
     };
     SEQSPLIT_ASSIGN_OR_CO_RETURN(file, co_await RunLibraryWrite(context, copy_file));
   }

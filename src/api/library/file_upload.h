@@ -2,6 +2,7 @@
 
 // The two ways in which a file gets to an owner: an upload, and a copy of a stored file.
 
+#include "api/library/creation_key.h"
 #include "api/library/library_access.h"
 
 namespace seqsplit {
@@ -33,6 +34,7 @@ ApiResult<std::vector<FileInfo>> FindAttachedFiles(const RequestContext& context
 // Copies `files` into a matter under their IDs, one after another, and returns the copies.
 Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
                                                       std::vector<FileInfo> files,
-                                                      std::string matter_id, std::string batch_id);
+                                                      std::string matter_id, std::string batch_id,
+                                                      CreationKey key);
 
 }  // namespace seqsplit

@@ -38,6 +38,7 @@ ApiStatus CheckEditAccess(const RequestContext& context, Library& library) {
 // Copies the one file that the JSON body names, or with a `batch_id` all of them.
 Awaitable<ApiResult<std::vector<FileInfo>>> AttachFiles(RequestContext& context,
                                                         std::string batch_id) {
+  const CreationKey key = ParseCreationKey(context, context.body);
   const auto find_files = [&](Library& library) -> ApiResult<std::vector<FileInfo>> {
     SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
     SEQSPLIT_ASSIGN_OR_RETURN(const json body, context.ParseBody());
@@ -54,7 +55,7 @@ Awaitable<ApiResult<std::vector<FileInfo>>> AttachFiles(RequestContext& context,
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<FileInfo> files,
                                co_await RunOnLibrary(context, find_files));
-  co_return co_await CopyFiles(context, std::move(files), context.id, batch_id);
+  co_return co_await CopyFiles(context, std::move(files), context.id, batch_id, key);
 }
 
 RouteResult CreateMatterFile(RequestContext& context) {
@@ -76,10 +77,9 @@ ApiResult<HttpResponse> BuildFilteredList(const RequestContext& context, Library
   if (const std::string status = request.GetQueryValue("filter"); !status.empty())
     std::erase_if(files, [&](const auto& file) { return GetFileStatus(*file) != status; });
   const auto find_cursor_time = [&](const std::string& id) -> std::optional<int64_t> {
-    if (const auto unix_ms = library.FindDeletedFileTime(context.id, id)) return unix_ms;
     const auto found = table.files.find(id);
-    if (found == table.files.end()) return std::nullopt;
-    return found->second->created_unix_ms;
+    if (found == table.files.end()) return library.FindDeletedFileTime(context.id, id);
+    return GetListTime(*found->second);
   };
   return BuildFileListResponse(request, files, kDefaultListLimit, FormatMatterFile,
                                find_cursor_time);

@@ -142,6 +142,24 @@ ApiResult<std::string> QueryCreatedMatter(const RequestContext& context, Library
   return id;
 }
 
+// Two matters with equal parameters can be for different files and members, so a retry without a
+// key does not get the earlier one.
+Status CheckIsNoRetriedCreation(const RegistryReader& read_registry, const LibraryUser& user,
+                                const Matter& matter) {
+  const auto get_fields = [](const Matter& entry) {
+    return std::tie(entry.name, entry.description, entry.metadata_json, entry.retention_ms);
+  };
+  for (const MatterEntry& other : ListMatterEntries(read_registry, user)) {
+    if (get_fields(other) != get_fields(matter) || !IsWithinSdkRetryPeriod(other.created_unix_ms))
+      continue;
+    return MakeError(ErrorCode::kConflict,
+                     "An earlier attempt of this request can have created the matter {}. Use that, "
+                     "or send a new request. With an Idempotency-Key, a retry returns its matter.",
+                     other.id);
+  }
+  return {};
+}
+
 // A creation with a key stores this batch after the matter's files. No key has its digits.
 std::string GetCreationBatchId(const std::string& matter_id) {
   return fmt::format("{}{:011x}{:013}", kBatchIdPrefix, GetLibraryIdTime(matter_id), 0);
@@ -181,9 +199,16 @@ ApiResult<std::vector<FileInfo>> CreateEmptyMatter(RequestContext& context, Libr
       user.check_access, [=](const RegistryReader& read_registry) -> Result<RegistryChange> {
         // An empty change still confirms the creation by an earlier attempt.
         if (FindCreatedMatter(read_registry, user, key) != std::string()) return RegistryChange();
+        if (key.is_sdk_retry)
+          SEQSPLIT_RETURN_IF_ERROR(CheckIsNoRetriedCreation(read_registry, user, matter));
         return BuildMatterCreation(read_registry, user, matter, time);
       });
-  if (!status) return std::unexpected(key.MarkUnconfirmed(status.error()));
+  if (!status) {
+    ApiError error = key.MarkUnconfirmed(status.error());
+    error.is_repeat_unsafe |=
+        status.error().code == ErrorCode::kConflict;  // The SDK repeats a 409.
+    return std::unexpected(std::move(error));
+  }
   if (key.key_digits.empty()) return files;
   SEQSPLIT_ASSIGN_OR_RETURN(context.id, QueryCreatedMatter(context, library, key));
   if (context.id.empty()) return MakeUnknownMatterError();
@@ -199,7 +224,7 @@ RouteResult CreateMatter(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(std::vector<FileInfo> files,
                                co_await RunOnLibrary(context, create_matter));
   const ApiResult<std::vector<FileInfo>> copies =
-      co_await CopyFiles(context, std::move(files), context.id, "");
+      co_await CopyFiles(context, std::move(files), context.id, "", key);
   ApiResult<HttpResponse> response =
       copies ? HttpResponse() : ApiResult<HttpResponse>(std::unexpect, copies.error());
   if (copies && !copies->empty() && !key.key_digits.empty()) {

@@ -4,15 +4,18 @@
 #include "api/people/key_merge.h"
 #include "api/routes/route.h"
 #include "cluster/envelope_validation.h"
-#include "cluster/listed_metadata.h"
 #include "cluster/merge/merge_calls.h"
 #include "cluster/merge/merge_rules.h"
+#include "library/edit_markers.h"
+#include "library/file_merge.h"
 
 namespace seqsplit {
 namespace {
 
 // The largest record, with kMaxRequestLogprobCount log probabilities, is below this.
 constexpr size_t kMaxBatchBytes = size_t{48} << 20;
+
+using KeptFiles = std::map<std::string, FileInfo>;  // By the key of their marker.
 
 Status ParseBatch(const RequestContext& context, wire::MergeBatch& batch) {
   if (!batch.ParseFromString(context.body))
@@ -29,57 +32,24 @@ Status ParseBatch(const RequestContext& context, wire::MergeBatch& batch) {
   return {};
 }
 
-// Returns the IDs of the removed records.
-Result<std::vector<std::string>> RemoveRecordsOfAbsentFiles(Library& library,
-                                                            wire::MergeBatch& batch) {
-  if (batch.partial_file_record_ids().empty()) return {};
-  std::set<std::string> principals;
-  for (const wire::RecordCopy& record : batch.records()) {
-    if (std::ranges::count(batch.partial_file_record_ids(), record.metadata().response_id()) > 0)
-      principals.insert(record.metadata().principal());
+// Leaves out the markers of `files`, except those of a deleted review. `kept_files` receives the
+// others.
+Result<Catalog::Entries> BuildEntriesSparingFiles(const std::vector<FileInfo>& files,
+                                                  const std::shared_ptr<KeptFiles>& kept_files,
+                                                  const Catalog& catalog,
+                                                  const wire::MergeBatch& batch) {
+  SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries, BuildMergedEntries(catalog, batch));
+  for (const FileInfo& file : files) {
+    if (!catalog.IsDeleted(FormatStepMarkerKey(file)))
+      (*kept_files)[FormatBlobMarkerKey(file)] = file;
   }
-  std::set<std::pair<std::string, uint64_t>> conversations;
-  for (const std::string& principal : principals) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(GetPrincipalOwner(principal)));
-    for (const FilesById* files : {&table->files, &table->internal_files}) {
-      for (const auto& [id, file] : *files)
-        conversations.emplace(principal, HashConversation(file->blob_id));
-    }
-  }
-  const auto is_absent = [&](const wire::RecordMetadata& record) {
-    return !conversations.contains({record.principal(), record.conversation_hash()});
-  };
-  return RemovePartialFileRecords(is_absent, batch);
-}
-
-// Returns true if `batch` has changed.
-Result<bool> RemoveIdentitiesOfListedFiles(Library& library, wire::MergeBatch& batch) {
-  std::set<std::string> owner_ids;
-  for (const auto& [identity_key, versions] : batch.file_versions()) {
-    for (const std::string& key : versions.blob_keys()) {
-      const auto conversation = ParseConversationKey(key);
-      if (conversation && IsMatterPrincipal(conversation->first))
-        owner_ids.insert(GetPrincipalOwner(conversation->first));
-    }
-  }
-  std::set<std::string> listed_keys;
-  for (const std::string& owner_id : owner_ids) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
-    for (const auto& [id, file] : table->files) {
-      listed_keys.insert(
-          FormatConversationKey(GetBlobPrincipal(owner_id), HashConversation(file->blob_id)));
-    }
-  }
-  const auto is_listed = [&](const wire::FileVersions& versions) {
-    return std::ranges::any_of(versions.blob_keys(),
-                               [&](const std::string& key) { return listed_keys.contains(key); });
-  };
-  return RemoveIdentitiesOfKeptFiles(is_listed, batch);
+  const auto is_kept = [&](const auto& entry) { return kept_files->contains(entry.key()); };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_kept), entries.end());
+  return entries;
 }
 
 RouteResult MergeBatch(RequestContext& context) {
   const auto request = std::make_shared<MergeRequest>();
-  request->build_entries = BuildMergedEntries;
   wire::MergeBatch& batch = request->batch;
   const Status status = co_await context.RunOnWorker([&]() -> Status {
     SEQSPLIT_RETURN_IF_ERROR(ParseBatch(context, batch));
@@ -90,11 +60,18 @@ RouteResult MergeBatch(RequestContext& context) {
     return {};
   });
   if (!status) co_return std::unexpected(status.error());
-  const auto remove_records = [&](Library& library) {
+  std::vector<FileInfo> ambiguous_files;
+  const auto remove_records = [&](Library& library) -> Result<std::vector<std::string>> {
+    SEQSPLIT_RETURN_IF_ERROR(DeleteBlobsOfErasedMatters(library, batch));
+    SEQSPLIT_RETURN_IF_ERROR(DeferReplacements(library, batch));
+    SEQSPLIT_ASSIGN_OR_RETURN(ambiguous_files, ListAmbiguouslyDeletedFiles(library, batch));
     return RemoveRecordsOfAbsentFiles(library, batch);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<std::string> omitted_ids,
                                co_await RunOnLibrary(context, remove_records));
+  const auto kept_files = std::make_shared<KeptFiles>();
+  request->build_entries =
+      std::bind_front(BuildEntriesSparingFiles, std::move(ambiguous_files), kept_files);
   const ClientCall call = MergeCall{request};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(BatchMerged merged,
                                co_await CallCluster<BatchMerged>(context.services.cluster, call));
@@ -118,6 +95,12 @@ RouteResult MergeBatch(RequestContext& context) {
   reply["written_count"] = merged.written_count;
   reply["erased_count"] = merged.erased_count;
   reply["conflict_count"] = merged.conflict_count;
+  for (const auto& [key, file] : *kept_files) {
+    if (const std::string warning = FormatKeptObjectWarning(file); !warning.empty())
+      reply["warnings"].push_back(warning);
+    reply["kept_record_ids"].push_back(file.manifest_id);
+    for (const std::string& id : file.byte_part_ids) reply["kept_record_ids"].push_back(id);
+  }
   reply["omitted_record_ids"] = omitted_ids;
   co_return BuildJsonResponse(reply);
 }

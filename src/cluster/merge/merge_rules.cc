@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cstring>
+#include <nlohmann/json.hpp>
 
 #include "cluster/audit_keys.h"
 #include "cluster/library_keys.h"
@@ -15,7 +17,8 @@ constexpr std::array kMergedKeyPrefixes = {
     "current_key/",        "setting/",          "measured_table/",
     "calibration/",        "routing_probe/",    "predecessor/",
     "worker_restriction/", "worker_exclusion/", "credential/",
-    kMatterKeyPrefix,      kMemberKeyPrefix,    kObjectDeletionKeyPrefix};
+    kMatterKeyPrefix,      kMemberKeyPrefix,    kObjectDeletionKeyPrefix,
+    kRecordTimeKeyPrefix};
 
 int64_t ParseLeadingInteger(std::string_view text) {
   int64_t value = 0;
@@ -52,6 +55,24 @@ bool IsFileDeletedLater(const Catalog& catalog, const wire::MergeBatch& batch,
          GetSettingVersionLimit(*marker) > FindVersionLimit(catalog, batch).value_or(INT64_MAX);
 }
 
+// True if an editor of the record's matter has deleted all copies of its file, in a cluster after
+// the batch's source.
+bool IsCopyDeletedLater(const Catalog& catalog, const wire::MergeBatch& batch,
+                        const wire::RecordMetadata& record) {
+  const auto file_id = batch.file_ids().find(record.response_id());
+  if (file_id == batch.file_ids().end()) return false;
+  const std::string prefix = FormatCopyDeletionPrefix(file_id->second);
+  return std::ranges::any_of(catalog.ListRegistry(prefix), [&](const auto& deletion) {
+    const wire::CatalogEntry* entry = catalog.Find(
+        wire::CatalogEntry::REGISTRY, FormatMemberKey(deletion.first.substr(prefix.size()),
+                                                      GetPrincipalOwner(record.principal())));
+    if (entry == nullptr || ParseLeadingInteger(deletion.second) <= batch.restore_version())
+      return false;
+    const auto member = nlohmann::json::parse(entry->value(), nullptr, /*allow_exceptions=*/false);
+    return member.is_object() && member.value("role", "") == "edit";
+  });
+}
+
 void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
   if (entry.kind() == wire::CatalogEntry::REGISTRY) {
     if (entry.version() < version_limit) return;
@@ -72,6 +93,32 @@ void ApplyVersionLimit(int64_t version_limit, wire::CatalogEntry& entry) {
 }
 
 }  // namespace
+
+wire::CatalogEntry BuildRecordTimeEntry(uint64_t cluster_id, int64_t cluster_time_ms) {
+  wire::CatalogEntry entry;
+  entry.set_kind(wire::CatalogEntry::REGISTRY);
+  entry.set_key(kRecordTimeKeyPrefix + std::to_string(cluster_id));
+  entry.set_value(std::to_string(cluster_time_ms));
+  entry.set_version(cluster_time_ms);
+  return entry;
+}
+
+std::optional<RecordTimes> ListRecordTimes(const Catalog& catalog) {
+  if (catalog.Find(wire::CatalogEntry::REGISTRY, kHasRecordTimesKey) == nullptr)
+    return std::nullopt;
+  RecordTimes times;
+  for (const auto& [key, digits] : catalog.ListRegistry(kRecordTimeKeyPrefix)) {
+    uint64_t cluster_id = 0;
+    std::from_chars(key.data() + std::strlen(kRecordTimeKeyPrefix), key.data() + key.size(),
+                    cluster_id);
+    times[cluster_id] = ParseLeadingInteger(digits);
+  }
+  return times;
+}
+
+std::string FormatCopyDeletionPrefix(const std::string& file_id) {
+  return fmt::format("{}copies/{}/", kObjectDeletionKeyPrefix, file_id);
+}
 
 bool IsBlobMarker(const wire::CatalogEntry& entry) {
   if (entry.kind() != wire::CatalogEntry::DELETION) return false;
@@ -183,7 +230,8 @@ std::optional<wire::RecordCopy> SelectMergedRecord(const Catalog& catalog,
         std::min(metadata.created_setting_version(), *version_limit - 1));
   }
   if (catalog.IsErased(metadata) || clock.IsExpired(metadata) ||
-      IsFileDeletedLater(catalog, batch, metadata.response_id()))
+      IsFileDeletedLater(catalog, batch, metadata.response_id()) ||
+      IsCopyDeletedLater(catalog, batch, metadata))
     return std::nullopt;
   if (const auto* marker = catalog.Find(wire::CatalogEntry::CANCELLATION, metadata.response_id()))
     TruncateToFinalLength(*marker, record);

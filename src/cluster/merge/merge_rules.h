@@ -7,6 +7,7 @@
 // data of an earlier cluster is merged as if it had been written before the next restore.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -17,6 +18,24 @@ namespace seqsplit {
 
 // Followed by a restore version in 20 decimal digits, which is also the value.
 inline constexpr const char* kRestoreKeyPrefix = "restore/";
+
+// Followed by a cluster's ID. The value is the greatest cluster time at which that cluster created
+// a record of the inputs of this one's restore and merges.
+inline constexpr const char* kRecordTimeKeyPrefix = "record_time/";
+// Written by a restore that writes those entries. Restores of release 0.3.0 did not.
+inline constexpr const char* kHasRecordTimesKey = "has_record_times";
+
+// Of two entries for one cluster, the one with the greater time prevails.
+wire::CatalogEntry BuildRecordTimeEntry(uint64_t cluster_id, int64_t cluster_time_ms);
+
+using RecordTimes = std::map<uint64_t, int64_t>;  // By cluster ID.
+
+// Returns nothing without kHasRecordTimesKey.
+std::optional<RecordTimes> ListRecordTimes(const Catalog& catalog);
+
+// Followed by a person's ID, this is the registry key by which a restored cluster states that the
+// person has deleted every copy of `file_id` that they could. The value is its restore version.
+std::string FormatCopyDeletionPrefix(const std::string& file_id);
 
 // True if `entry` deletes or replaces one blob of the library.
 bool IsBlobMarker(const wire::CatalogEntry& entry);

@@ -2,6 +2,7 @@
 
 #include "cluster/catalog/catalog.h"
 #include "cluster/listed_metadata.h"
+#include "cluster/merge/merge_rules.h"
 #include "cluster/predecessors.h"
 #include "cluster/replication/test_cluster.h"
 
@@ -369,7 +370,14 @@ bool DoesTrialDeletionKeepLaterRecord(Duration idle_time) {
       state.set_latest_unix_ms(trial.unix_ms + 86'400'000);
     });
   }
-  RestartWithEntries(trial, original.GetNode(1).store->LoadSnapshot().catalog);
+  const StoreSnapshot snapshot = original.GetNode(1).store->LoadSnapshot();
+  std::vector<wire::CatalogEntry> entries = snapshot.catalog;
+  // A restore adds these two.
+  entries.push_back(
+      BuildRecordTimeEntry(snapshot.state.voter().configuration().identity().cluster_id(),
+                           snapshot.state.cluster_time_ms()));
+  entries.emplace_back(entries.back()).set_key(kHasRecordTimesKey);
+  RestartWithEntries(trial, entries);
   trial.RunFor(idle_time);
   DeleteRecordsWithoutConversation(trial, 1);
 
@@ -385,7 +393,7 @@ TEST(ConversationDeletionTest, MarkerOfATrialRestoreKeepsLaterRecordsAfterAClock
   EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(0s));
 }
 
-TEST(ConversationDeletionTest, DISABLED_MarkerKeepsLaterRecordsOfAPredecessorThatWasOff) {
+TEST(ConversationDeletionTest, MarkerKeepsLaterRecordsOfAPredecessorThatWasOff) {
   EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(30s)) << "the later record is erased";
 }
 

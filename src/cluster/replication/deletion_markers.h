@@ -12,8 +12,8 @@
 // marks the implicit generations of each predecessor cluster, each earlier epoch, and the records
 // without a generation ID. No message orders two histories, such as a cluster and its trial
 // restore. So a marker covers the records of another cluster or epoch only up to its wall-clock
-// time. Beyond that, it covers those that both cluster time and the latest time of any wall clock
-// precede, such as the restored records of a clock that was ahead.
+// time. Beyond that, it covers the records of a clock that was ahead, up to the cluster time of the
+// latest one that a restore or a merge has brought from their cluster.
 //
 // If a majority's disks do not store a GENERATION entry, their restarts can lose it. Its gateway
 // then flags the generation as volatile, and each deletion has a marker for all such generations.
@@ -75,7 +75,7 @@ inline int64_t GetSettingVersionLimit(const wire::CatalogEntry& entry) {
 struct MarkerOrigin {
   int64_t latest_unix_ms = 0;  // As in StoreState.
   uint64_t history_id = 0;     // ComputeClusterGenerationId of the writer's cluster and epoch.
-  // The writer's clocks. Releases up to 0.3.0 did not write them.
+  // The writer's wall clock, and that cluster time. Releases up to 0.3.0 did not write them.
   int64_t unix_ms = INT64_MAX;
   int64_t cluster_time_ms = 0;
 };

@@ -63,8 +63,25 @@ std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& conte
     if (cluster_id != 0 && cluster_id != identity.cluster_id())
       ids.push_back(ComputeClusterGenerationId(cluster_id, std::nullopt));
   }
+  for (const auto& [cluster_id, time_ms] :
+       ListRecordTimes(context.catalog).value_or(RecordTimes())) {
+    const uint64_t id = ComputeClusterGenerationId(cluster_id, std::nullopt);
+    if (cluster_id != identity.cluster_id() && std::ranges::count(ids, id) == 0) ids.push_back(id);
+  }
   if (FindRestoreVersion(context.catalog) > 0) ids.push_back(ComputePreRestoreGenerationId());
   return ids;
+}
+
+// Returns MarkerOrigin::cluster_time_ms for the marker of `generation_id`: the time of the latest
+// record of another cluster that this one can have. A deletion with a rotation marks no cluster's
+// generation, so each of its markers stands for all clusters.
+int64_t SelectCoveredTime(const RecordTimes& times, uint64_t generation_id, bool has_rotation) {
+  int64_t covered_time_ms = 0;
+  for (const auto& [cluster_id, time_ms] : times) {
+    if (has_rotation || generation_id == ComputeClusterGenerationId(cluster_id, std::nullopt))
+      covered_time_ms = std::max(covered_time_ms, time_ms);
+  }
+  return covered_time_ms;
 }
 
 uint64_t ComputeHistoryId(const ReplicationContext& context) {
@@ -149,21 +166,25 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
       AppendSuccessor(HashConversation(call.successor_conversation), markers[0]);
     return markers;
   }
+  const std::optional<RecordTimes> record_times = ListRecordTimes(context.catalog);
   for (const uint64_t id :
        ListDeletableGenerationIds(context, call.principal, scoped.first_readable_rotation)) {
     const wire::CatalogEntry* generation = context.catalog.Find(
         wire::CatalogEntry::GENERATION, FormatGenerationKey(call.principal, id));
+    const int64_t covered_time_ms =
+        record_times ? SelectCoveredTime(*record_times, id, scoped.first_readable_rotation > 0)
+                     : context.clock.GetTimeMs();
     const auto add_marker = [&](uint64_t scope) {
       const std::string key = FormatConversationKey(call.principal, id + scope);
       const wire::CatalogEntry* marker = context.catalog.Find(wire::CatalogEntry::DELETION, key);
-      const bool is_covered = marker != nullptr &&
-                              (generation != nullptr || id == kLegacyGenerationId) &&
-                              ParseMarkerOrigin(*marker).history_id == ComputeHistoryId(context);
+      const bool is_covered =
+          marker != nullptr && (generation != nullptr || id == kLegacyGenerationId) &&
+          ParseMarkerOrigin(*marker).history_id == ComputeHistoryId(context) &&
+          (!record_times || ParseMarkerOrigin(*marker).cluster_time_ms >= covered_time_ms);
       if (is_covered) return;
       wire::CatalogEntry new_marker =
           BuildConversationMarker(context, call.principal, key, generation);
-      *new_marker.mutable_value() +=
-          fmt::format(" {} {}", context.core.unix_ms, context.clock.GetTimeMs());
+      *new_marker.mutable_value() += fmt::format(" {} {}", context.core.unix_ms, covered_time_ms);
       if (id == ComputePreRestoreGenerationId())
         new_marker.set_setting_version_limit(FindRestoreVersion(context.catalog));
       markers.Add(std::move(new_marker));

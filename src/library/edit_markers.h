@@ -1,0 +1,26 @@
+#pragma once
+
+// Release 0.3.0 erased the earlier version of an edited review or checklist with the marker of a
+// deletion. Such a marker is ambiguous if the inputs of a restore or a merge can lack the later
+// version. It then erases no object's last version, unless something else shows a deletion.
+
+#include <span>
+
+#include "library/library_reader.h"
+
+namespace seqsplit {
+
+// Returns the key of the marker of a blob.
+std::string FormatBlobMarkerKey(const FileInfo& file);
+
+// Returns the key of the marker of a review's steps, which the review's deletion writes.
+std::string FormatStepMarkerKey(const FileInfo& file);
+
+// Returns those of the internal `files` that no other one supersedes: the latest definition of each
+// object, and all its results.
+std::vector<const FileInfo*> SelectLastVersions(std::span<const FileInfo* const> files);
+
+// Returns the warning for a last version that outlasts its marker, or an empty string for results.
+std::string FormatKeptObjectWarning(const FileInfo& file);
+
+}  // namespace seqsplit

@@ -1,0 +1,148 @@
+#include "library/file_merge.h"
+
+#include <algorithm>
+
+#include "cluster/listed_metadata.h"
+#include "cluster/merge/merge_rules.h"
+#include "library/backup_hold.h"
+#include "library/edit_markers.h"
+
+namespace seqsplit {
+namespace {
+
+// Returns the owners of the blobs whose markers the batch has.
+std::set<std::string> ListMarkerOwners(const wire::MergeBatch& batch) {
+  std::set<std::string> owner_ids;
+  for (const wire::CatalogEntry& entry : batch.entries()) {
+    const auto conversation = ParseConversationKey(entry.key());
+    if (conversation && IsBlobMarker(entry))
+      owner_ids.insert(GetPrincipalOwner(conversation->first));
+  }
+  return owner_ids;
+}
+
+// Returns the principal whose records `entry` erases, and the first restore version that it spares.
+std::optional<std::pair<std::string, int64_t>> ParseOwnerErasure(const wire::CatalogEntry& entry,
+                                                                 int64_t restore_version) {
+  if (entry.kind() == wire::CatalogEntry::PURGE) return std::pair(entry.key(), restore_version + 1);
+  const auto conversation = ParseConversationKey(entry.key());
+  if (!conversation || conversation->second != kAllRecordsHash) return std::nullopt;
+  return std::pair(conversation->first, GetSettingVersionLimit(entry));
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> RemoveRecordsOfAbsentFiles(Library& library,
+                                                            wire::MergeBatch& batch) {
+  if (batch.partial_file_record_ids().empty()) return {};
+  std::set<std::string> principals;
+  for (const wire::RecordCopy& record : batch.records()) {
+    if (std::ranges::count(batch.partial_file_record_ids(), record.metadata().response_id()) > 0)
+      principals.insert(record.metadata().principal());
+  }
+  std::set<std::pair<std::string, uint64_t>> conversations;
+  for (const std::string& principal : principals) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(GetPrincipalOwner(principal)));
+    for (const FilesById* files : {&table->files, &table->internal_files}) {
+      for (const auto& [id, file] : *files)
+        conversations.emplace(principal, HashConversation(file->blob_id));
+    }
+  }
+  const auto is_absent = [&](const wire::RecordMetadata& record) {
+    return !conversations.contains({record.principal(), record.conversation_hash()});
+  };
+  return RemovePartialFileRecords(is_absent, batch);
+}
+
+Result<bool> RemoveIdentitiesOfListedFiles(Library& library, wire::MergeBatch& batch) {
+  std::set<std::string> owner_ids;
+  for (const auto& [identity_key, versions] : batch.file_versions()) {
+    for (const std::string& key : versions.blob_keys()) {
+      const auto conversation = ParseConversationKey(key);
+      if (conversation && IsMatterPrincipal(conversation->first))
+        owner_ids.insert(GetPrincipalOwner(conversation->first));
+    }
+  }
+  std::set<std::string> listed_keys;
+  for (const std::string& owner_id : owner_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
+    for (const auto& [id, file] : table->files) {
+      listed_keys.insert(FormatBlobMarkerKey(*file));
+    }
+  }
+  const auto is_listed = [&](const wire::FileVersions& versions) {
+    return std::ranges::any_of(versions.blob_keys(),
+                               [&](const std::string& key) { return listed_keys.contains(key); });
+  };
+  return RemoveIdentitiesOfKeptFiles(is_listed, batch);
+}
+
+Status DeferReplacements(Library& library, wire::MergeBatch& batch) {
+  if (batch.successor_blob_ids().empty()) return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const bool has_hold, QueryBackupHold(library.GetClient()));
+  if (!has_hold) return {};
+  std::set<std::string> deferred_keys;
+  for (const std::string& owner_id : ListMarkerOwners(batch)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
+    SEQSPLIT_ASSIGN_OR_RETURN(auto manifests, ListAllManifests(library.GetClient(), owner_id, ""));
+    std::set<std::string> blob_ids;
+    for (const FileInfo& file : manifests) blob_ids.insert(file.blob_id);
+    for (const FileInfo& file : SelectLatestManifests(std::move(manifests))) {
+      const auto successor = batch.successor_blob_ids().find(FormatBlobMarkerKey(file));
+      if (successor == batch.successor_blob_ids().end() || !blob_ids.contains(successor->second))
+        continue;
+      deferred_keys.insert(successor->first);
+      if (table->IsObsolete(file)) continue;
+      SEQSPLIT_RETURN_IF_ERROR(
+          library.ReplaceBlobs({.person_id = owner_id}, {file}, successor->second));
+    }
+  }
+  auto& entries = *batch.mutable_entries();
+  const auto is_deferred = [&](const auto& entry) { return deferred_keys.contains(entry.key()); };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_deferred), entries.end());
+  return {};
+}
+
+Status DeleteBlobsOfErasedMatters(Library& library, const wire::MergeBatch& batch) {
+  std::map<std::string, int64_t> version_limits;  // By principal.
+  for (const wire::CatalogEntry& entry : batch.entries()) {
+    if (const auto erasure = ParseOwnerErasure(entry, batch.restore_version()))
+      version_limits[erasure->first] = std::max(version_limits[erasure->first], erasure->second);
+  }
+  if (version_limits.empty()) return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<Matter> matters, library.ListAllMatters());
+  for (const Matter& matter : matters) {
+    const auto limit = version_limits.find(GetBlobPrincipal(matter.id));
+    if (limit == version_limits.end()) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests,
+                              ListAllManifests(library.GetClient(), matter.id, ""));
+    std::set<std::string> earlier_blob_ids;
+    for (const FileInfo& file : manifests) {
+      if (file.restore_version < limit->second) {
+        earlier_blob_ids.insert(file.blob_id);
+      } else if (earlier_blob_ids.erase(file.blob_id) > 0) {
+        SEQSPLIT_RETURN_IF_ERROR(library.DeleteBlob({.person_id = matter.id}, file));
+      }
+    }
+  }
+  return {};
+}
+
+Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(Library& library,
+                                                          const wire::MergeBatch& batch) {
+  std::vector<FileInfo> deleted_files;
+  if (!batch.has_ambiguous_markers()) return deleted_files;
+  std::set<std::string> keys;
+  for (const wire::CatalogEntry& entry : batch.entries()) keys.insert(entry.key());
+  for (const std::string& owner_id : ListMarkerOwners(batch)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
+    std::vector<const FileInfo*> files;
+    for (const auto& [id, file] : table->internal_files) files.push_back(file.get());
+    for (const FileInfo* file : SelectLastVersions(files)) {
+      if (keys.contains(FormatBlobMarkerKey(*file))) deleted_files.push_back(*file);
+    }
+  }
+  return deleted_files;
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,29 @@
+#pragma once
+
+// The rules of a merge that depend on the files which the running cluster has. All functions block.
+
+#include "cluster/merge.pb.h"
+#include "library/library.h"
+
+namespace seqsplit {
+
+// Removes the records of partial files that the cluster lacks, and returns their IDs.
+Result<std::vector<std::string>> RemoveRecordsOfAbsentFiles(Library& library,
+                                                            wire::MergeBatch& batch);
+
+// Applies RemoveIdentitiesOfKeptFiles to the files that the cluster lists.
+Result<bool> RemoveIdentitiesOfListedFiles(Library& library, wire::MergeBatch& batch);
+
+// During a backup's hold, replaces the cluster's blobs as Library::ReplaceBlobs does, and removes
+// their markers from `batch`.
+Status DeferReplacements(Library& library, wire::MergeBatch& batch);
+
+// An earlier cluster's erasure of a matter covers the parts of its blobs, but not the manifests
+// that a later cluster has added. This deletes such blobs.
+Status DeleteBlobsOfErasedMatters(Library& library, const wire::MergeBatch& batch);
+
+// Returns the last versions that the batch's ambiguous markers would erase; see edit_markers.h.
+Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(Library& library,
+                                                          const wire::MergeBatch& batch);
+
+}  // namespace seqsplit

@@ -1,0 +1,138 @@
+"""Files, tables and checklists stay as the program of release 0.3.0 confirmed them."""
+
+import json
+import os
+
+import local_cluster
+import pytest
+from audit_support import list_entries
+from library.test_library_outages import stop_and_await_nodes
+from library_support import LibraryUser
+from local_cluster import wait_until
+from review_support import MatterEditor
+
+from backups.restore_support import stop_nodes
+from backups.test_library_merges import restore_cluster
+from backups.test_library_released_nodes import upgrade_nodes
+
+RELEASED_BINARY_PATH = os.environ.get("SEQSPLIT_RELEASED_BINARY")
+pytestmark = pytest.mark.skipif(
+    not RELEASED_BINARY_PATH, reason="SEQSPLIT_RELEASED_BINARY must name the program of 0.3.0"
+)
+
+
+@pytest.fixture
+def start_released_cluster(start_cluster, monkeypatch):
+    def start_cluster_with_editor(**options):
+        with monkeypatch.context() as patch:
+            patch.setattr(local_cluster, "BINARY_PATH", RELEASED_BINARY_PATH)
+            cluster = start_cluster(name="old", **options)
+        editor = MatterEditor(LibraryUser(cluster, "Ana"))
+        editor.user.validate_reply = lambda *arguments: None  # The two releases' schemas differ.
+        return cluster, editor
+
+    return start_cluster_with_editor
+
+
+def test_released_node_treats_a_replaced_file_as_deleted(start_released_cluster, tmp_path):
+    cluster, editor = start_released_cluster()
+    user, old_node = editor.user, cluster.nodes[2]
+    upgrade_nodes(cluster, cluster.nodes[:2])
+
+    def upload_version(content, replaced_id=None, node=None):
+        fields = {"filename": "lease.txt", "attributes": '{"path": "lease.txt"}'}
+        file_id = user.upload_file(editor.matter_id, content, node=node, **fields)["id"]
+        if replaced_id:
+            path = f"{editor.files_path}/{replaced_id}?replaced_by={file_id}"
+            editor.request_json("DELETE", path, node=node)
+        return file_id
+
+    first_id = upload_version(b"Version 1")
+    cluster.run_command("backup", "--output", tmp_path / "office.backup")
+    second_id = upload_version(b"Version 2", first_id)
+    assert user.list_file_ids(editor.matter_id, node=old_node) == {second_id}
+    reverted_id = upload_version(b"Version 1", second_id, old_node)
+
+    source = json.dumps({"id": "laptop", "path": "a.txt"})
+    synced_id = user.upload_file(editor.matter_id, b"Synced", sync_source=source)["id"]
+    editor.set_file_state(synced_id, "signed", node=old_node)
+    upgrade_nodes(cluster, [old_node])
+    for node in cluster.nodes:
+        synced, reverted = editor.list_files(node=node)
+        assert (reverted["id"], synced["attributes"]) == (reverted_id, {"state": "signed"})
+        assert [source["id"] for source in synced["sync_sources"]] == ["laptop"]
+
+
+def test_library_reads_the_same_after_each_step_of_an_upgrade(start_released_cluster):
+    cluster, editor = start_released_cluster()
+    file_id = editor.upload_file("lease.txt", "The rent is 900.")
+    entry_ids = {entry["id"] for entry in list_entries(cluster.nodes[0])}
+    assert entry_ids
+
+    def edit_objects(value, node):
+        editor.set_file_state(file_id, value, node=node)
+        editor.write_checklist("chk_1", value, node=node)
+        table = editor.write_table("rev_1", value, node=node)
+        return editor.write_verdict(table, 0, "pass", node=node)["revision"]
+
+    def check_objects(value, verdict_revision):
+        for node in cluster.nodes:
+            assert editor.list_files(node=node)[0]["attributes"] == {"state": value}
+            assert editor.user.download_file(file_id, node=node) == b"The rent is 900."
+            assert editor.list_names("checklists", node=node) == {"chk_1": value}
+            assert editor.list_names("reviews", node=node) == {"rev_1": value}
+            assert editor.read_verdicts("rev_1", node=node)[0]["revision"] == verdict_revision
+            assert entry_ids <= {entry["id"] for entry in list_entries(node)}
+
+    for index, upgraded in enumerate(cluster.nodes):
+        revision = edit_objects(f"before {index}", upgraded)
+        upgrade_nodes(cluster, [upgraded])
+        wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+        check_objects(f"before {index}", revision)
+        check_objects(f"after {index}", edit_objects(f"after {index}", upgraded))
+
+
+def test_survivor_erases_no_edited_object(start_released_cluster, start_cluster, tmp_path):
+    old, editor = start_released_cluster(node_count=5)
+    table_ids, checklist_ids = ["rev_1", "rev_2"], ["chk_1", "chk_2"]
+
+    def write_objects(name):
+        for table_id, checklist_id in zip(table_ids, checklist_ids, strict=True):
+            table = editor.write_table(table_id, name)
+            editor.write_checklist(checklist_id, name)
+        return table
+
+    table = write_objects("Archived")
+    editor.write_verdict(table, 0, "fail")
+    editor.write_table("rev_deleted", "Archived")
+    file_id = editor.upload_file("deleted.txt", "Text")
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    # The survivor gets the markers when it returns, but few of the new records.
+    survivor = old.nodes[4]
+    stop_and_await_nodes(old, [survivor])
+    write_objects("Edited")
+    for _ in range(8):  # The ninth result file replaces the earlier eight.
+        editor.write_verdict(table, 1, "pass")
+    editor.request_json("DELETE", "/v1/reviews/rev_deleted")
+    editor.user.delete_file(editor.matter_id, file_id)
+    old.start_node(survivor)
+    editor.write_checklist("chk_last", "Synced with the survivor's catalog", node=survivor)
+    stop_nodes(old)
+
+    def check_objects():
+        assert sorted(editor.list_names("reviews")) == table_ids
+        assert sorted(editor.list_names("checklists").keys() - {"chk_last"}) == checklist_ids
+        assert editor.read_verdicts(table["id"])[0]["verdict"] == "fail"
+        assert editor.list_files() == []
+
+    merged = restore_cluster(start_cluster, "merged", tmp_path / "office.backup", editor.user)
+    assert "version is kept" in merged.run_command("merge", survivor.data_dir).stderr
+    check_objects()
+    merged.run_command("merge", old.directory)
+    assert set(editor.list_names("reviews").values()) == {"Edited"}
+    stop_nodes(merged)
+    inputs = [tmp_path / "office.backup", survivor.data_dir]
+    restored = start_cluster("--restore", *inputs, name="restored", node_count=2)
+    restored.run_command("keys", "confirm", "--all")
+    editor.user.node = restored.nodes[0]
+    check_objects()

@@ -529,3 +529,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A repeated upload or attachment reverted a file's attributes](repeats-reverted-attributes.md)
 - [A replaced file was hidden only by its successor](replaced-file-depended-on-its-successor.md)
 - [A restore printed an admin key without admin rights](restore-printed-a-key-without-rights.md)
+- [An upload on the page replaced a stored file's encoding](page-upload-replaced-an-encoding.md)
+- [A short file of a later turn was never a source](short-later-file-was-no-source.md)

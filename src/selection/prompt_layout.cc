@@ -21,8 +21,9 @@ std::vector<PromptMessage> ListRawMessages(const DecodedPrompt& prompt) {
 }
 
 // Appends the documents and requests of `parts`. `max_byte_count` is of the documents so far.
-void AppendMessage(const DecodedPrompt& prompt, const MessageParts& parts, size_t& max_byte_count,
-                   UserTurn& turn) {
+// With `follows_document`, a short file is one too, so that it can be a source. It is kept whole.
+void AppendMessage(const DecodedPrompt& prompt, const MessageParts& parts, bool follows_document,
+                   size_t& max_byte_count, UserTurn& turn) {
   size_t total_byte_count = 0;
   for (const MessageDocument& document : parts.documents) {
     total_byte_count += document.text.size();
@@ -30,12 +31,13 @@ void AppendMessage(const DecodedPrompt& prompt, const MessageParts& parts, size_
   }
   for (const std::string_view request : parts.requests) turn.request.append(request) += '\n';
   turn.has_uncertain_question |= parts.has_uncertain_question;
-  if (total_byte_count < kMinDocumentByteCount) return;
+  const bool is_short = total_byte_count < kMinDocumentByteCount;
   for (const auto& [text, front, back, is_declared] : parts.documents) {
-    const bool may_be_facts =
-        !is_declared && text.size() < std::min(kMaxFactByteCount, max_byte_count);
+    if (is_short && (!follows_document || !is_declared || text.empty())) continue;
+    const bool is_kept_whole =
+        is_short || (!is_declared && text.size() < std::min(kMaxFactByteCount, max_byte_count));
     const TokenRange range{prompt.FindPosition(text.begin()), prompt.FindPosition(text.end())};
-    turn.documents.push_back({range, may_be_facts ? text.size() : front.size(), back.size()});
+    turn.documents.push_back({range, is_kept_whole ? text.size() : front.size(), back.size()});
     if (!is_declared) turn.outer_text.append(GetOutermostBlock(text, TextEnd::kFront)) += '\n';
     if (!back.empty()) turn.outer_text.append(GetOutermostBlock(text, TextEnd::kBack)) += '\n';
     turn.passage_position = range.end;
@@ -99,6 +101,7 @@ std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
   std::string system_text;
   size_t max_document_byte_count = 0;
   bool starts_turn = true;
+  bool has_document = false;
   for (const PromptMessage& message : messages) {
     const std::string_view text = prompt.GetBytes(message.range);
     starts_turn |= message.role == "assistant";
@@ -112,8 +115,9 @@ std::vector<UserTurn> ListUserTurns(const DecodedPrompt& prompt,
       turns.push_back({.passage_position = prompt.FindPosition(text.begin())});
     }
     turns.back().end_position = prompt.FindPosition(text.end());
-    AppendMessage(prompt, SplitPromptMessage(prompt, message, classify_lines),
+    AppendMessage(prompt, SplitPromptMessage(prompt, message, classify_lines), has_document,
                   max_document_byte_count, turns.back());
+    has_document |= !turns.back().documents.empty();
   }
   if (!turns.empty()) turns.back().system_text = std::move(system_text);
   return turns;

@@ -237,6 +237,21 @@ TEST_F(SelectorTest, FollowUpKeepsFirstTurnTokenCountAndTakesTopicFromEarlierQue
               Contains(Field(&SourcePassage::text, HasSubstr("$2,000,000"))));
 }
 
+TEST_F(SelectorTest, ShortFileOfALaterTurnIsASourceAndIsKeptWhole) {
+  const std::string file =
+      "Document: note.txt\n\n" + BuildFillerSections(20, 4) + "The bicycle shed costs $77 a month.";
+  const std::vector<ChatMessage> messages = {
+      {"user", lease_ + kDepositQuestion},
+      {"assistant", "$12,400"},
+      {.role = "user",
+       .content = file + "\n\nQuestion: What does the bicycle shed cost?",
+       .file_ranges = {{0, file.size()}}}};
+  EXPECT_THAT(AnalyzeChat(messages).ListSources(1),
+              Contains(Field(&SourcePassage::text, HasSubstr("$77"))));
+  EXPECT_THAT(SelectText(messages, 3 * kTokenBudget),
+              AllOf(StartsWith(SelectText({messages[0]}, 3 * kTokenBudget)), HasSubstr(file)));
+}
+
 TEST_F(SelectorTest, SourceHasExactTextRangeAndPage) {
   auto sources = AnalyzeChat({{"user", lease_ + kDepositQuestion}}).ListSources(2);
   ASSERT_EQ(sources.size(), 2);

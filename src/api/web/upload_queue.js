@@ -112,7 +112,8 @@ class UploadQueue extends EventTarget {
       await deleteFile(this.client, this.matter.id, source.replacedId);
       this.#announceChange(source.replacedId, null);
     }
-    const path = `${formatMatterPath(this.matter.id, "files")}?encoding=${source.encoding ?? "UTF-8"}`;
+    // Any named encoding replaces that of an equal stored file.
+    const path = formatMatterPath(this.matter.id, "files") + (source.encoding ? `?encoding=${source.encoding}` : "");
     const file = await this.client.requestJson("POST", path, form);
     this.#announceChange(file.id, file);
     if (file.status === "failed") this.#reportUnreadFile(source, file);

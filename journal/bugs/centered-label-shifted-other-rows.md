@@ -51,3 +51,15 @@ A value above its centred label followed the previous label there, without a war
 A scan's table is now divided so if that uses all its lines, two labels are lowered, and one is alone on its line. A label of several lines, or a heading without a label, prevents it.
 
 **Test.** `test_values_follow_their_labels_in_a_scan_without_rules`.
+
+## Rows beside a merged label became one
+
+**Found by** a second corpus: 440 tables from Chromium, with merged labels, wrapped headings, totals and letterheads. In 2, which 0.3.0 reads right, three rows beside a centred "Part A" became one.
+
+**Cause.** Only a gap of 2 em counted as a gutter between values. My first guess, the rule for grids, was wrong; that rule now also requires the order of drawing of one row.
+
+**Fix.** The usual gutter of 0.7 em counts. A label that is drawn before several rows spans them, and moves up. One beside "plus VAT" takes the only amount above it.
+
+**Result.** Each label has its amounts on its line in 318 of those tables with 0.3.0, and in 328 now, which include the 318. Of 200 scans of the first corpus, 0.3.0 reads 125 right, the earlier code 124 and this 166, which include the 125.
+
+**Tests.** `test_rows_beside_a_merged_label_stay_apart_despite_narrow_gutters` and the next.

@@ -229,6 +229,22 @@ def test_amounts_of_two_columns_follow_a_centered_label_in_a_grid():
     assert_row_order(convert_table([*cells, ["Heat", "$1", "$2"]], style), rows)
 
 
+@pytest.mark.parametrize("label_y", [666, 652])
+def test_rows_beside_a_merged_label_stay_apart_despite_narrow_gutters(label_y):
+    cells = [(72, 694, ["Part A"]), (130, 694, ["Rent"]), (175, 694, ["$339"])]
+    cells.append((72, label_y, ["Part B"]))
+    for y, item, amount in [(680, "Heat", "$509"), (666, "Water", "$993"), (652, "Waste", "$381")]:
+        cells += [(130, y, [item]), (175, y, [amount])]
+    expected = "| Part B | Heat | $509 |\n|  | Water | $993 |\n|  | Waste | $381 |"
+    assert convert_cells(cells)["text"].endswith(expected)
+
+
+def test_label_beside_a_remark_has_the_amounts_above_it():
+    cells = [(72, 700, ["Rent"]), (170, 700, ["$398"]), (270, 700, ["$855"]), (72, 666, ["Heat"])]
+    cells += [(170, 680, ["$282", "plus VAT"]), (270, 680, ["$127", "plus VAT"])]
+    assert convert_cells(cells)["text"].endswith("| Heat | $282 plus VAT | $127 plus VAT |")
+
+
 @pytest.mark.parametrize("is_centered", [True, False])
 def test_values_follow_their_labels_in_a_scan_without_rules(is_centered):
     rows = [ROWS[0], ROWS[1], ROWS[3]]

@@ -345,6 +345,16 @@ bool IsDestinationOccupied(const LabeledRow& row, std::span<const Word> words) {
   });
 }
 
+// Returns whether the label is drawn first and its values then row by row, as for a merged cell.
+bool SpansSeveralRows(const LabeledRow& row) {
+  std::vector<Word*> words = row.value_words;
+  const Band band = SplitFirstColumn(words, 0);
+  return !band.other_columns.empty() &&
+         GetDrawRange(row.label).second < GetDrawRange(row.values).first &&
+         GetDrawRange(GroupLines(band.first_column)).second >
+             GetDrawRange(GroupLines(band.other_columns)).first;
+}
+
 enum class RowAction : uint8_t {
   kKeep,
   kRaise,
@@ -359,9 +369,15 @@ RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
   if (!CanLabelSingleLines(label, values)) return kRaise;
   if (HasSeveralFields(label)) return kKeep;
   const bool is_centered = row.alignment == LabelAlignment::kMiddle;
+  // A label beside "plus VAT" has the only amount above it.
+  const auto has_amount = [](const TextRow& line) { return ParseAmountUnit(line).has_value(); };
+  if (label.size() == 1 && row.is_in_table && std::ranges::count_if(values, has_amount) == 1 &&
+      IsBelow(label[0][0], std::ranges::find_if(values, has_amount)->front()))
+    return kJoin;
+  if (SpansSeveralRows(row) && !ResemblesField(label, values)) return kRaise;
   // Joining would separate the values of each line.
   const bool has_inner_rows = std::ranges::count_if(values, [](const TextRow& line) {
-                                return SplitRow(line, 2).size() > 1;
+                                return SplitRow(line, kMinGutterEm).size() > 1;
                               }) > 1;
   if (StartsWithValue(values)) {
     // One label at the bottom can be that of a total.

@@ -34,7 +34,7 @@ bool IsValue(std::span<const Word> phrase) {
 std::optional<std::string> ParseAmountUnit(const TextRow& line) {
   static const std::regex kAmount(R"((?!(?:19|20)\d\d$|\D*000\D*$)(\D*)\d[\d,.' ]*(\D*))");
   constexpr size_t kMaxAmountBytes = 32;
-  const std::span<const Word> phrase = SplitRow(line, 2).back();
+  const std::span<const Word> phrase = SplitRow(line, 1).back();
   const std::string text = FormatWords(phrase);
   std::smatch match;
   if (!IsValue(phrase) || text.size() > kMaxAmountBytes || !std::regex_match(text, match, kAmount))

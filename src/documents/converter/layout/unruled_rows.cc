@@ -22,12 +22,18 @@ bool HasLabeledNumber(const CellLine& line) {
   });
 }
 
-// Returns whether the tags, or sentences that run through its cells, make `lines` one row.
-bool IsOneRow(std::span<const CellLine> lines) {
+// Returns the lines of each column, which can be none.
+CellRow StackLines(std::span<const CellLine> lines) {
   CellRow cells(lines[0].size());
   for (const CellLine& line : lines) {
     for (const size_t index : ListFilledCells(line)) cells[index].push_back(line[index]);
   }
+  return cells;
+}
+
+// Returns whether the tags, or sentences that run through its cells, make `lines` one row.
+bool IsOneRow(std::span<const CellLine> lines) {
+  const CellRow cells = StackLines(lines);
   const auto is_one_cell = [](const Cell& cell) {
     return cell.size() < 2 || AreInSameCell(cell[0][0], cell.back()[0]);
   };
@@ -35,19 +41,19 @@ bool IsOneRow(std::span<const CellLine> lines) {
          (std::ranges::none_of(cells, HasSeveralValues) && std::ranges::all_of(cells, is_one_cell));
 }
 
-// Returns whether the first column starts below an amount, but is drawn before it, as a label at
-// the middle or bottom of its cell is.
+// Returns whether the first column starts below an amount, but all columns are drawn one after
+// another, as the cells of a row with a label at the middle or bottom are.
 bool HasLoweredLabel(std::span<const CellLine> lines) {
-  const auto label =
-      std::ranges::find_if(lines, [](const CellLine& line) { return !line[0].empty(); });
+  constexpr size_t kMaxLabelLineCount = 2;
+  CellRow cells = StackLines(lines);
   const auto is_amount = [](const TextRow& cell) { return !cell.empty() && ParseAmountUnit(cell); };
-  return label != lines.end() && label != lines.begin() &&
-         std::ranges::any_of(lines[0], is_amount) &&
-         label->front()[0].draw_index < GetDrawRange(lines[0]).first &&
-         std::ranges::count_if(
-             lines, [](const CellLine& line) { return line[0].empty(); }) +
-                 2 >=
-             std::ssize(lines);
+  if (!lines[0][0].empty() || cells[0].empty() || cells[0].size() > kMaxLabelLineCount ||
+      std::ranges::none_of(lines[0], is_amount))
+    return false;
+  std::erase_if(cells, [](const Cell& cell) { return cell.empty(); });
+  return std::ranges::adjacent_find(cells, [](const Cell& left, const Cell& right) {
+           return GetDrawRange(left).second >= GetDrawRange(right).first;
+         }) == cells.end();
 }
 
 // Returns whether the text of `cell` can continue that of `previous`, the line above it.

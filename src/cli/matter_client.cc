@@ -1,6 +1,7 @@
 #include "cli/matter_client.h"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/bytes.h"
@@ -125,6 +126,8 @@ Result<bool> MatterClient::OpenMatter(const std::string& name) {
   // A creation whose reply is lost can have taken effect, so each attempt lists the matters first.
   return RepeatWhileUnavailable<bool>([&]() -> Result<bool> {
     SEQSPLIT_ASSIGN_OR_RETURN(std::vector<json> matters, ListItems("/v1/vector_stores"));
+    std::set<std::string> listed_ids;
+    for (const json& matter : matters) listed_ids.insert(matter.value("id", ""));
     std::erase_if(matters, [&](const json& matter) {
       return matter.value("id", "") != name && matter.value("name", "") != name;
     });
@@ -133,7 +136,14 @@ Result<bool> MatterClient::OpenMatter(const std::string& name) {
       if (IsMatterPrincipal(name))
         return MakeError(ErrorCode::kNotFound, "you have no matter with the ID {}", name);
       HttpClientRequest request{.method = "POST", .body = json{{"name", name}}.dump()};
-      SEQSPLIT_ASSIGN_OR_RETURN(matters.emplace_back(), SendOnce("/v1/vector_stores", request));
+      // Concurrent syncs send the same keys. An earlier key can belong to a matter that was
+      // renamed.
+      for (int index = 0; matters.empty(); ++index) {
+        request.headers = {
+            fmt::format("Idempotency-Key: sync/{}/{}", EncodeHex(ComputeSha256(name)), index)};
+        SEQSPLIT_ASSIGN_OR_RETURN(json matter, SendOnce("/v1/vector_stores", request));
+        if (!listed_ids.contains(matter.value("id", ""))) matters.push_back(std::move(matter));
+      }
     }
     std::string ids;
     for (const json& matter : matters) ids += (ids.empty() ? "" : ", ") + matter.value("id", "");

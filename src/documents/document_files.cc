@@ -15,11 +15,14 @@ namespace fs = std::filesystem;
 
 bool IsHiddenName(const std::string& name) {
   // The recycle bins, snapshots and thumbnails of Windows, Synology, QNAP, NetApp and Netatalk.
+  // api/web/upload_zone.js has the same names.
   constexpr std::array kSystemNames = {
       "Thumbs.db", "desktop.ini",         "$RECYCLE.BIN", "RECYCLER", "System Volume Information",
       "#recycle",  "#snapshot",           "@eaDir",       "@Recycle", "@Recently-Snapshot",
       "~snapshot", "Network Trash Folder"};
+  // Word saves a document by renaming the previous version to a name such as "~WRL0001.tmp".
   return name.starts_with('.') || name.starts_with("~$") ||
+         (name.starts_with('~') && name.ends_with(".tmp")) ||
          std::ranges::any_of(kSystemNames, [&](const char* system_name) {
            return strcasecmp(name.c_str(), system_name) == 0;
          });

@@ -216,6 +216,41 @@ def test_files_of_release_0_3_0_stay_tracked(directory):
     assert (new_ids["kept.txt"], new_ids["new.txt"]) == (ids["kept.txt"], ids["moved.txt"])
 
 
+def test_previous_version_that_word_leaves_is_not_synced(directory):
+    directory.write_files("lease.txt")
+    directory.run_sync()
+    (directory.path / "lease.txt").rename(directory.path / "~WRL0001.tmp")
+    (directory.path / "lease.txt").write_text("Amended")
+    directory.run_sync()
+    assert directory.list_texts() == ["Amended"]
+
+
+def test_page_and_sync_skip_the_same_files(directory, page):
+    names = ["#recycle/a.txt", "$Recycle.Bin/a.txt", "b/@eaDir/a.txt", "~WRL0001.tmp", "~$a.txt"]
+    directory.write_files(*names, "#snapshot/a.txt", "RECYCLER/a.txt", "b/~a.txt")
+    directory.run_sync()
+    user = directory.user
+    page.sign_in(f"{user.node.url}/#matter/{directory.get_matter_id()}", user.api_key)
+    picker = page.find(".upload-zone").find_element("css selector", "[webkitdirectory]")
+    picker.send_keys(str(directory.path))
+    page.find(".uploads .close")
+    assert directory.list_paths() == ["b/~a.txt", "contracts/b/~a.txt"]
+
+
+def test_concurrent_syncs_create_one_matter(directory):
+    directory.write_files("a.txt")
+    for index in range(3):
+        processes = [directory.start_sync() for _ in range(4)]
+        for process in processes:
+            process.wait()
+        directory.run_sync()
+        matters = directory.user.request_json("GET", "/v1/vector_stores")["data"]
+        assert len(matters) == index + 1
+        # A matter that is renamed must not receive the next sync of its former name.
+        for matter in matters:
+            directory.user.request_json("POST", f"/v1/vector_stores/{matter['id']}", {"name": "B"})
+
+
 def test_each_directory_is_read_once_and_no_recycle_bin(directory):
     directory.write_files("a/1.txt", "b/2.txt", "c/3.txt", "@Recycle/4.txt", "a/$Recycle.Bin/5.txt")
     for source in "abc":

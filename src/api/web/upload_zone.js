@@ -2,8 +2,12 @@
 
 import { createButton, createElement, reportFailure } from "./dom.js";
 
-// What file managers and office programs leave in a directory.
-const isSystemFile = (path) => /\/(\.|~\$|(thumbs\.db|desktop\.ini)$)/i.test(path);
+// What file managers, file servers and office programs leave in a directory, as in IsHiddenName.
+const SYSTEM_NAMES = ["thumbs.db", "desktop.ini", "$recycle.bin", "recycler", "system volume information", "#recycle",
+  "#snapshot", "@eadir", "@recycle", "@recently-snapshot", "~snapshot", "network trash folder"];
+const isHiddenName = (name) => /^(\.|~\$|~.*\.tmp$)/.test(name) || SYSTEM_NAMES.includes(name.toLowerCase());
+// The first name is the one that the person selected.
+const isSystemFile = (path) => path.split("/").slice(1).some(isHiddenName);
 
 /** Yields the UploadQueue sources of the FileSystemEntry `entry`, which can be a directory. */
 async function* listEntrySources(entry) {

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "api/people/credential_cleanup.h"
 #include "api/people/directory_service.h"
 #include "api/routes/route.h"
 #include "audit/audit_log.h"
@@ -16,6 +17,7 @@ namespace {
 // Each completed sync writes a random number here.
 constexpr const char* kSyncMarkerKey = "directory/sync_marker";
 constexpr std::chrono::seconds kPollInterval(1);
+constexpr std::chrono::minutes kCleanupInterval(10);
 constexpr size_t kMaxBatchSize = 50;
 
 std::vector<AuditEntry> CreateAuditEntries(const ApiServices& services,
@@ -98,10 +100,15 @@ Awaitable<void> RunDirectorySync(ApiServices& services) {
   const auto strand = co_await boost::asio::this_coro::executor;
   boost::asio::steady_timer timer(strand);
   std::optional<Clock::time_point> last_sync_time;
+  Clock::time_point cleanup_time;
   std::string known_marker;
   while (true) {
     timer.expires_after(kPollInterval);
     co_await timer.async_wait(boost::asio::use_awaitable);
+    if (Clock::now() >= cleanup_time) {
+      const ApiStatus status = co_await ErasePurgedCredentials(services.cluster);
+      if (status) cleanup_time = Clock::now() + kCleanupInterval;
+    }
     const auto configuration =
         co_await services.directory->ReadConfiguration(/*requires_lease=*/false);
     if (!configuration) continue;

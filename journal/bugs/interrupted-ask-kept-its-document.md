@@ -6,6 +6,6 @@
 
 **Fix.** One object deletes the review at any end of the command, also at SIGINT, SIGTERM and SIGHUP. If that fails, the message names the review.
 
-**What remains.** After SIGKILL or a power loss the review stays. That needs an expiry on the nodes, which have no index of people's reviews, and a node of 0.3.0 would refuse the parameter.
+**After SIGKILL or a power loss** the review expires with the retention period, as the record of an ordinary `ask` does. Its ID marks it, because a node of 0.3.0 would refuse a parameter. Each node lists every person's files every 6 hours. An index in the registry was rejected, since a restore and a merge would have to carry it, and a watchdog process, since it dies with the machine. The leftover reviews of 0.3.0's `ask` cannot be told from others, and stay.
 
-**Test.** `test_interrupted_ask_deletes_its_review`.
+**Tests.** `test_interrupted_ask_deletes_its_review` and `test_review_of_a_killed_ask_expires_with_the_retention_period`.

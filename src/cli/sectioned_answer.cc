@@ -2,10 +2,9 @@
 
 #include <cstdio>
 
-#include "base/bytes.h"
-#include "base/crypto.h"
 #include "cli/cluster_client.h"
 #include "cli/temporary_review.h"
+#include "reviews/review_expiry.h"
 
 namespace seqsplit {
 
@@ -14,7 +13,7 @@ using nlohmann::json;
 Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocument> documents,
                             const std::string& question, const PrintOptions& options) {
   ClusterEndpoints endpoints{failover.node_urls, failover.api_key, failover.ca_file};
-  const std::string path = "/v1/reviews/rev_" + EncodeHex(GenerateRandomBytes(16));
+  const std::string path = "/v1/reviews/" + GenerateTemporaryReviewId();
   json body = {{"question", question}};
   for (const PromptDocument& document : documents)
     body["documents"].push_back({{"name", document.name}, {"text", document.text}});

@@ -9,7 +9,7 @@
 
 namespace seqsplit {
 
-// Deletes a review, which has its documents' text and no expiry, however the command ends: at the
+// Deletes a review, which has its documents' text, however the command ends: at the
 // destruction, or at SIGINT, SIGTERM or SIGHUP. The records of its steps expire like any others.
 // Create it before any other thread.
 class TemporaryReview {

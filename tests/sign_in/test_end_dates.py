@@ -1,18 +1,16 @@
 """An account's end date ends its program keys, but a wrong clock does so only while it lasts."""
 
 import time
-from pathlib import Path
 
 import pytest
+from clock_support import restart_with_clock_offset
 from directory_support import LocalDirectory, get_key_status, sign_in
 from local_cluster import LocalCluster, wait_until
 
 
 @pytest.fixture(scope="module")
 def offset_path(tmp_path_factory):
-    path = tmp_path_factory.mktemp("clock") / "offset"
-    path.write_text("+0")
-    return path
+    return tmp_path_factory.mktemp("clock") / "offset"
 
 
 @pytest.fixture(scope="module")
@@ -23,15 +21,8 @@ def directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def node(tmp_path_factory, offset_path, directory):
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={offset_path}"]
-    variables += ["FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     with LocalCluster(tmp_path_factory.mktemp("end_dates") / "cluster", node_count=2) as cluster:
-        for member in cluster.nodes:
-            member.stop()
-            member.command = ["env", *variables, *member.command]
-            cluster.start_node(member)
-        wait_until(lambda: all(member.is_ready() for member in cluster.nodes), 120)
+        restart_with_clock_offset(cluster, offset_path)
         directory.configure_cluster(cluster)
         yield cluster.nodes[0]
 

@@ -10,6 +10,7 @@
 #include "api/reviews/review_run.h"
 #include "library/file_label.h"
 #include "reviews/document_status.h"
+#include "reviews/review_expiry.h"
 #include "reviews/sections.h"
 #include "selection/text_pattern.h"
 
@@ -74,6 +75,13 @@ ApiResult<HttpResponse> ListDefinitions(RequestContext& context, Library& librar
   const LibraryUser user = GetLibraryUser(context);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matter> owners, library.ListMatters(user));
   owners.push_back({.id = user.person_id});
+  std::map<std::string, int64_t> expiry_times;
+  if (purpose == kReviewPurpose && context.principal.matter_id.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const FileTable own_files, library.ListOwnFiles(user));
+    const Duration period = context.services.cluster.GetSettings()->GetRetentionPeriod();
+    expiry_times =
+        ListReviewExpiryTimes(own_files, std::chrono::floor<std::chrono::milliseconds>(period));
+  }
   json::array_t items;
   for (const Matter& owner : owners) {
     if (!context.principal.matter_id.empty() && owner.id != context.principal.matter_id) continue;
@@ -87,6 +95,7 @@ ApiResult<HttpResponse> ListDefinitions(RequestContext& context, Library& librar
                    {"updated_unix_ms", file.created_unix_ms},
                    {"matter_id", is_matter ? json(owner.id) : json()},
                    {"matter_name", is_matter ? json(owner.name) : json()}};
+      if (!is_matter && expiry_times.contains(id)) item["expires_at"] = expiry_times.at(id) / 1000;
       if (purpose == kChecklistPurpose) {
         const Result<StoredDefinition> checklist = store.ReadDefinition(purpose, id);
         if (!checklist && checklist.error().code == ErrorCode::kUnavailable)

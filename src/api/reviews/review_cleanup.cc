@@ -1,0 +1,61 @@
+#include "api/reviews/review_cleanup.h"
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "api/people/people.h"
+#include "api/routes/route.h"
+#include "reviews/review_expiry.h"
+
+namespace seqsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::chrono::seconds kPollInterval(2);
+// Each pass lists every person's files. The shorter delay follows a start or a failure.
+constexpr milliseconds kMaxPassInterval = std::chrono::hours(6);
+constexpr milliseconds kMaxRetryDelay = std::chrono::minutes(10);
+constexpr int kPassesPerRetentionPeriod = 4;
+
+Awaitable<bool> DeleteAllExpiredReviews(ApiServices& services, milliseconds retention_period) {
+  const ClientCall call = ReadRegistryCall{};
+  const auto registry = co_await CallCluster<RegistryRead>(services.cluster, call);
+  if (!registry) co_return false;
+  bool is_complete = true;
+  for (const Person& person : ListPeople(MakeRegistryReader(registry->entries))) {
+    const std::string& person_id = person.keys.back().id;
+    const auto delete_reviews = [&] {
+      is_complete &=
+          DeleteExpiredReviews(*services.settings.library, person_id, retention_period).has_value();
+    };
+    co_await services.library_write_workers.RunJob(
+        "review cleanup", std::chrono::steady_clock::now(), delete_reviews);
+  }
+  co_return is_complete;
+}
+
+}  // namespace
+
+Awaitable<void> RunReviewCleanup(ApiServices& services) {
+  using Clock = std::chrono::system_clock;  // That of the expiry times.
+  const auto strand = co_await boost::asio::this_coro::executor;
+  boost::asio::steady_timer timer(strand);
+  Clock::time_point pass_time = Clock::now();
+  milliseconds max_delay = kMaxRetryDelay;
+  while (true) {
+    timer.expires_after(kPollInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+    const auto period =
+        std::chrono::floor<milliseconds>(services.cluster.GetSettings()->GetRetentionPeriod());
+    const milliseconds delay = std::min(period / kPassesPerRetentionPeriod, max_delay);
+    if (!services.settings.library || period.count() == 0 ||
+        std::chrono::abs(Clock::now() - pass_time) < delay)
+      continue;
+    const bool is_complete = co_await DeleteAllExpiredReviews(services, period);
+    max_delay = is_complete ? kMaxPassInterval : kMaxRetryDelay;
+    pass_time = Clock::now();
+  }
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,51 @@
+#include "reviews/review_expiry.h"
+
+#include "base/bytes.h"
+#include "base/crypto.h"
+#include "base/unix_time.h"
+#include "reviews/review_store.h"
+
+namespace seqsplit {
+namespace {
+
+constexpr std::string_view kTemporaryIdPrefix = "rev_temporary_";
+constexpr size_t kRandomByteCount = 16;
+
+bool IsOfTemporaryReview(const FileInfo& file) {
+  return (file.purpose == kReviewPurpose || file.purpose == kReviewResultsPurpose) &&
+         file.name.starts_with(kTemporaryIdPrefix) &&
+         file.name.size() == kTemporaryIdPrefix.size() + 2 * kRandomByteCount;
+}
+
+}  // namespace
+
+std::string GenerateTemporaryReviewId() {
+  return std::string(kTemporaryIdPrefix) + EncodeHex(GenerateRandomBytes(kRandomByteCount));
+}
+
+std::map<std::string, int64_t> ListReviewExpiryTimes(const FileTable& table,
+                                                     std::chrono::milliseconds retention_period) {
+  std::map<std::string, int64_t> times;
+  for (const auto& [file_id, file] : table.internal_files) {
+    if (retention_period.count() == 0 || !IsOfTemporaryReview(*file)) continue;
+    int64_t& unix_ms = times[file->name];
+    unix_ms = std::max(unix_ms, file->created_unix_ms + retention_period.count());
+  }
+  return times;
+}
+
+Status DeleteExpiredReviews(Library& library, const std::string& person_id,
+                            std::chrono::milliseconds retention_period) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(person_id));
+  const std::map<std::string, int64_t> times = ListReviewExpiryTimes(*table, retention_period);
+  for (const auto& [file_id, file] : table->internal_files) {
+    const auto time = times.find(file->name);
+    if (file->purpose != kReviewPurpose || time == times.end() || GetUnixTimeMs() < time->second)
+      continue;
+    const ReviewStore store(library, {person_id, file->first_readable_rotation}, person_id);
+    SEQSPLIT_RETURN_IF_ERROR(store.DeleteDefinition(kReviewPurpose, file->name));
+  }
+  return {};
+}
+
+}  // namespace seqsplit

@@ -1,0 +1,24 @@
+#pragma once
+
+// A temporary review is one that its client deletes when it ends, as `seqsplit ask` does. A killed
+// client cannot, so it also expires. Its ID marks it, because release 0.3.0 accepts no other mark.
+
+#include <chrono>
+#include <map>
+
+#include "library/library.h"
+
+namespace seqsplit {
+
+std::string GenerateTemporaryReviewId();
+
+// Returns the Unix time in milliseconds at which each temporary review in a person's `table`
+// expires, by its ID: `retention_period` after its last result. With a period of 0, none expires.
+std::map<std::string, int64_t> ListReviewExpiryTimes(const FileTable& table,
+                                                     std::chrono::milliseconds retention_period);
+
+// Deletes the expired reviews of the person, whichever of their keys created them. Blocks.
+Status DeleteExpiredReviews(Library& library, const std::string& person_id,
+                            std::chrono::milliseconds retention_period);
+
+}  // namespace seqsplit

@@ -1,0 +1,32 @@
+"""The review of an `ask` that was killed expires, and no other review does."""
+
+import subprocess
+import time
+
+from clock_support import restart_with_clock_offset
+from library_support import LibraryUser
+from local_cluster import wait_until
+
+from reviews import test_reviews as reviews
+from reviews.test_review_recovery import build_ask_command
+
+cluster = reviews.cluster
+DAY_S = 86400
+
+
+def test_review_of_a_killed_ask_expires_with_the_retention_period(cluster, tmp_path):
+    def list_reviews():
+        return ana.request_json("GET", "/v1/reviews")["data"]
+
+    restart_with_clock_offset(cluster, tmp_path / "offset")
+    ana = LibraryUser(cluster, "Ana")
+    with subprocess.Popen(build_ask_command(ana, tmp_path, 20 * reviews.LONG_TEXT)) as process:
+        try:
+            (review,) = wait_until(list_reviews, 120)
+        finally:
+            process.kill()
+    assert 29 * DAY_S < review["expires_at"] - time.time() <= 30 * DAY_S
+    body = {"documents": [{"name": "a.txt", "text": "The rent is 5."}], "question": "Rent?"}
+    ana.request_json("PUT", "/v1/reviews/rev_temporary_lease", body)
+    (tmp_path / "offset").write_text("+31d")
+    wait_until(lambda: [item["id"] for item in list_reviews()] == ["rev_temporary_lease"])

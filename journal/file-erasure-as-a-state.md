@@ -18,5 +18,5 @@
 
 **Cost.** Each later turn of a conversation about a deleted file reads its whole prompt again. A node keeps the hash of each deleted blob in memory. A deletion makes one index lookup for each person who has such records.
 
-**Limits.** Two kinds of step record are only hidden, and stay in the stores until they expire or their review is deleted: those of release 0.3.0, and those of a private review whose file went with its whole matter.
+**Limits.** The step records of release 0.3.0 are only hidden, and stay in the stores until they expire or their review is deleted. A matter's deletion has [its own rule](bugs/private-steps-outlasted-their-matter.md).
 A step of release 0.3.0 that read only a section has no tag, so it is not hidden either.

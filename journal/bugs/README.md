@@ -531,3 +531,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A restore printed an admin key without admin rights](restore-printed-a-key-without-rights.md)
 - [An upload on the page replaced a stored file's encoding](page-upload-replaced-an-encoding.md)
 - [A short file of a later turn was never a source](short-later-file-was-no-source.md)
+- [Deletions and retention did not reach a set-aside store](deletions-missed-set-aside-stores.md)
+- [A turn's deletion missed edited and unstored follow-ups, and called itself complete](edited-follow-ups-were-not-named.md)
+- [The steps of a private review outlasted the matter whose files they had read](private-steps-outlasted-their-matter.md)
+- [The credential names of a person whom 0.3.0 purged stayed in the stores](purged-credential-names-stayed.md)
+- [`sync` stored Word's previous version, and two first syncs created two matters](sync-stored-old-versions-and-two-matters.md)

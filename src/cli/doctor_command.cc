@@ -243,8 +243,7 @@ void CheckMember(Report& report, const ClusterEndpoints& endpoints, const json& 
     Report::RecommendCheck(
         false, subject,
         fmt::format("it has set a store aside: {}. On its machine, run `seqsplit merge {}`, with "
-                    "--accept-loss if it is corrupt. Then delete that directory, which later "
-                    "deletions do not reach",
+                    "--accept-loss if it is corrupt. Then delete that directory",
                     store.value("reason", ""), store.value("path", "")));
   }
   warn_if(storage.value("is_auditing", false), "it is still searching for lost records");

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/context_tags.h"
+
 namespace seqsplit {
 
 using nlohmann::json;
@@ -54,6 +56,13 @@ ListedMetadata ExtractListedMetadata(const std::string& serialized_header) {
   ListedMetadata listed = ParseListedMetadata(header.api_metadata());
   if (listed.first_message_hash == 0)
     listed.first_message_hash = HashPromptKey(FindLegacyFirstMessageKey(header.api_metadata()));
+  // Only a review's step has the ID of a blob as its first message key.
+  for (const std::string& tag : header.context_tags()) {
+    const std::optional<BlobTag> blob = ParseBlobTag(tag);
+    if (blob && !blob->blob_id.empty() && blob->owner_id != header.principal() &&
+        HashPromptKey(blob->blob_id) == listed.first_message_hash)
+      listed.file_owner_hash = HashPromptKey(blob->owner_id);
+  }
   return listed;
 }
 

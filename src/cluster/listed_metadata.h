@@ -14,6 +14,7 @@ struct ListedMetadata {
   uint64_t prompt_key_hash = 0;     // As in wire::RecordMetadata.
   uint64_t conversation_hash = 0;   // As in wire::RecordMetadata.
   uint64_t first_message_hash = 0;  // As in wire::RecordMetadata.
+  uint64_t file_owner_hash = 0;     // As in wire::RecordMetadata. It needs the whole header.
   bool has_turn_index = false;      // As in wire::RecordMetadata.
   int first_readable_rotation = 0;  // As in the Principal that created the record.
 };

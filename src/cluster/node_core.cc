@@ -417,6 +417,10 @@ uint64_t NodeCore::GetRegistryRevision() const { return components_->applied_reg
 
 int64_t NodeCore::GetClusterTimeMs() const { return components_->replication.GetClusterTimeMs(); }
 
+bool NodeCore::IsErasedOrExpired(const wire::RecordMetadata& record) const {
+  return components_->replication.IsErasedOrExpired(record);
+}
+
 bool NodeCore::HasLease() const { return components_->replication.HasLease(); }
 
 bool NodeCore::CanCommit() const { return components_->replication.ReachesTwoStores(); }

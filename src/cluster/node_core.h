@@ -100,6 +100,8 @@ class NodeCore {
   // See ClusterClock.
   int64_t GetClusterTimeMs() const;
 
+  bool IsErasedOrExpired(const wire::RecordMetadata& record) const;
+
   // True if this node may answer clients.
   bool HasLease() const;
 

@@ -12,6 +12,7 @@
 #include "cluster/catalog/reconfiguration.h"
 #include "cluster/catalog/retention_entries.h"
 #include "cluster/export/export_calls.h"
+#include "cluster/library_keys.h"
 #include "cluster/merge/merge_calls.h"
 #include "cluster/replication/background_monitor.h"
 #include "cluster/replication/cancellation_finalizer.h"
@@ -72,11 +73,15 @@ struct Replication::Components {
   }
 
   void ApplyDeletions() {
+    std::set<std::pair<std::string, uint64_t>> conversations;
     for (const std::string& principal : context.catalog.TakeNewPurges()) {
       replica.PurgeRecords(principal);
       new_purges.push_back(principal);
+      if (!IsMatterPrincipal(principal)) continue;
+      // The steps of private reviews can have read its files.
+      for (const std::string& person_id : replica.GetStepPersonIds())
+        conversations.emplace(person_id, 0);
     }
-    std::set<std::pair<std::string, uint64_t>> conversations;
     for (const std::string& response_id : context.catalog.TakeNewDeletions()) {
       if (const auto conversation = ParseConversationKey(response_id)) {
         // The markers of a person's generations, whose hashes are even, share one pass.
@@ -357,6 +362,11 @@ std::string Replication::FindAuditValue(const std::string& key) const {
 
 bool Replication::IsDeleted(const std::string& response_id) const {
   return components_->context.catalog.IsDeleted(response_id);
+}
+
+bool Replication::IsErasedOrExpired(const wire::RecordMetadata& record) const {
+  const ReplicationContext& context = components_->context;
+  return context.catalog.IsErased(record) || context.clock.IsExpired(record);
 }
 
 bool Replication::IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const {

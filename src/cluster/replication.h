@@ -76,6 +76,7 @@ class Replication : public RecordService {
   std::string FindAuditValue(const std::string& key) const;
 
   bool IsDeleted(const std::string& response_id) const;
+  bool IsErasedOrExpired(const wire::RecordMetadata& record) const;
   bool IsPurged(const std::string& principal) const;
   bool IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const;
   // These two return and clear what this node has learned since their last call.

@@ -41,6 +41,7 @@
 #include "node/peers/protocol_activation.h"
 #include "node/peers/vocabulary_exchange.h"
 #include "node/peers/zone_surveyor.h"
+#include "node/storage/set_aside_erasure.h"
 #include "node/storage/set_aside_monitor.h"
 #include "node/storage/store_retry.h"
 #include "node/storage/store_set_aside.h"
@@ -145,6 +146,7 @@ class RunningNode final : public Node {
     set_aside_monitor_ = std::make_unique<SetAsideMonitor>(settings_.data_directory, [this] {
       asio::post(event_loop_, [this] { StartDrain(NodeExit::kRestartNeeded); });
     });
+    set_aside_erasure_.emplace(settings_.data_directory, event_loop_, driver_->GetCore());
     memory_limits_ = std::make_unique<MemoryLimitExchange>(*network_);
     vocabularies_ = std::make_unique<VocabularyExchange>(event_loop_, *network_,
                                                          settings_.GetVocabularyDirectory());
@@ -614,6 +616,7 @@ class RunningNode final : public Node {
   std::unique_ptr<VocabularyExchange> vocabularies_;
   std::unique_ptr<CertificateExchange> certificates_;
   std::unique_ptr<SetAsideMonitor> set_aside_monitor_;
+  std::optional<SetAsideErasure> set_aside_erasure_;
   std::function<bool()> has_open_request_;
   bool is_saving_address_ = false;
   bool is_reporting_outcome_ = false;

@@ -12,33 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int64_t kMaxRowId = int64_t{1} << 40;
-// A page has fewer rows than this, so a longer run of unreadable row IDs is skipped in larger
-// steps.
-constexpr int64_t kSingleStepCount = 1024;
-
-// A scan ends at a corrupt page, so it is restarted at later row IDs until one is readable.
-Status CopyIntactRows(Database& source, const std::string& table_name, RowTable& destination) {
-  const std::string query =
-      fmt::format("SELECT *, rowid FROM {} NOT INDEXED WHERE rowid >= ?", table_name);
-  int64_t skipped_count = 0;
-  for (int64_t row_id = 0; row_id < kMaxRowId;) {
-    const Status status = source.Execute(query, {row_id}, [&](const DatabaseRow& row) -> Status {
-      if (!HasValidChecksum(row)) return {};
-      if (row.GetInteger(4) >= row_id && row.GetInteger(4) < kMaxRowId) {
-        row_id = row.GetInteger(4);
-        skipped_count = 0;
-      }
-      return destination.Put(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
-    });
-    if (status || status.error().code != ErrorCode::kDataCorrupt) return status;
-    const int64_t step = 1 + skipped_count / kSingleStepCount;
-    row_id += step;
-    skipped_count += step;
-  }
-  return {};
-}
-
 Status EraseSummariesWithoutKey(Database& database, const fs::path& key_path) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id,
                             RowTable(database, "state").Find("key_file_id"));
@@ -63,9 +36,7 @@ Status EraseSummariesWithoutKey(Database& database, const fs::path& key_path) {
 
 Status SalvageStore(const fs::path& source_directory, const fs::path& destination_directory) {
   SEQSPLIT_ASSIGN_OR_RETURN(Database source, Database::Open(source_directory / "records.db"));
-  // With writable_schema, SQLite reads a file that is shorter than its header states.
-  for (const char* sql : {"PRAGMA writable_schema = ON", "PRAGMA cell_size_check = ON"})
-    SEQSPLIT_RETURN_IF_ERROR(source.Execute(sql));
+  SEQSPLIT_RETURN_IF_ERROR(TolerateCorruption(source));
   SEQSPLIT_ASSIGN_OR_RETURN(const int64_t version, source.QueryInteger("PRAGMA user_version"));
   std::vector<std::string> table_names;
   SEQSPLIT_RETURN_IF_ERROR(source.Execute(
@@ -84,7 +55,9 @@ Status SalvageStore(const fs::path& source_directory, const fs::path& destinatio
   for (const std::string& name : table_names) {
     RowTable table(destination, name);
     SEQSPLIT_RETURN_IF_ERROR(table.Create());
-    SEQSPLIT_RETURN_IF_ERROR(CopyIntactRows(source, name, table));
+    SEQSPLIT_RETURN_IF_ERROR(RowTable(source, name).VisitIntactRows([&](const DatabaseRow& row) {
+      return table.Put(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
+    }));
   }
   const fs::path key_path = destination_directory / "records.db-keys";
   if (PathExists(source_directory / key_path.filename()))

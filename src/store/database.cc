@@ -54,11 +54,25 @@ void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close_v2(
 void Database::Closer::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
 Result<Database> Database::Open(const std::string& path) {
+  return OpenConnection(path, SQLITE_OPEN_READWRITE, /*vfs_name=*/nullptr);
+}
+
+// In the exclusive mode, the log's index is in this process's memory instead of a file.
+Result<Database> Database::OpenReadOnly(const std::string& path) {
+  SEQSPLIT_ASSIGN_OR_RETURN(Database database,
+                            OpenConnection(path, SQLITE_OPEN_READONLY, "unix-none"));
+  sqlite3_db_config(database.connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  SEQSPLIT_RETURN_IF_ERROR(database.Execute("PRAGMA locking_mode = EXCLUSIVE"));
+  return database;
+}
+
+Result<Database> Database::OpenConnection(const std::string& path, int flags,
+                                          const char* vfs_name) {
   Database database;
   database.path_ = path;
   sqlite3* connection = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &connection,
-                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int code =
+      sqlite3_open_v2(path.c_str(), &connection, flags | SQLITE_OPEN_NOMUTEX, vfs_name);
   database.connection_.reset(connection);
   if (code != SQLITE_OK) return database.DescribeLastError();
   return database;

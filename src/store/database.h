@@ -36,6 +36,9 @@ class Database {
   using RowHandler = std::function<Status(const DatabaseRow&)>;
 
   static Result<Database> Open(const std::string& path);
+  // Reads a database and its log, which no other connection may write. It takes no lock, and
+  // modifies neither file. If there is no log, it creates an empty one.
+  static Result<Database> OpenReadOnly(const std::string& path);
 
   // Runs one statement. `handle_row` must not run the same statement.
   Status Execute(std::string_view sql, std::initializer_list<Parameter> parameters = {},
@@ -79,6 +82,7 @@ class Database {
   };
 
   Database() = default;
+  static Result<Database> OpenConnection(const std::string& path, int flags, const char* vfs_name);
   // Returns false if the database is in memory.
   Result<bool> OverwriteLog();
   // Reads the database file, not the log. Returns 0 if it is empty or in memory.

@@ -5,6 +5,11 @@
 namespace seqsplit {
 namespace {
 
+constexpr int64_t kMaxRowId = int64_t{1} << 40;
+// A page has fewer rows than this, so a longer run of unreadable row IDs is skipped in larger
+// steps.
+constexpr int64_t kSingleStepCount = 1024;
+
 int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view value) {
   const uint64_t seed = XXH3_64bits_withSeed(key.data(), key.size(), index);
   return static_cast<int64_t>(XXH3_64bits_withSeed(value.data(), value.size(), seed));
@@ -14,6 +19,13 @@ int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view va
 
 bool HasValidChecksum(const DatabaseRow& row) {
   return row.GetInteger(2) == ComputeChecksum(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
+}
+
+// With writable_schema, SQLite reads a file that is shorter than its header states.
+Status TolerateCorruption(Database& database) {
+  for (const char* sql : {"PRAGMA writable_schema = ON", "PRAGMA cell_size_check = ON"})
+    SEQSPLIT_RETURN_IF_ERROR(database.Execute(sql));
+  return {};
 }
 
 Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message) {
@@ -81,6 +93,28 @@ Status RowTable::VisitRange(std::string_view key, int64_t begin, int64_t end,
 Status RowTable::VisitAll(const ValueHandler& visit) {
   return database_.Execute(fmt::format("SELECT * FROM {}", name_), {},
                            [&](const DatabaseRow& row) { return VisitRow(row, visit); });
+}
+
+// A scan ends at a corrupt page, so it is restarted at later row IDs until one is readable.
+Status RowTable::VisitIntactRows(const Database::RowHandler& visit) {
+  const std::string query =
+      fmt::format("SELECT *, rowid FROM {} NOT INDEXED WHERE rowid >= ?", name_);
+  int64_t skipped_count = 0;
+  for (int64_t row_id = 0; row_id < kMaxRowId;) {
+    const Status status = database_.Execute(query, {row_id}, [&](const DatabaseRow& row) -> Status {
+      if (!HasValidChecksum(row)) return {};
+      if (row.GetInteger(4) >= row_id && row.GetInteger(4) < kMaxRowId) {
+        row_id = row.GetInteger(4);
+        skipped_count = 0;
+      }
+      return visit(row);
+    });
+    if (status || status.error().code != ErrorCode::kDataCorrupt) return status;
+    const int64_t step = 1 + skipped_count / kSingleStepCount;
+    row_id += step;
+    skipped_count += step;
+  }
+  return {};
 }
 
 Result<std::map<int64_t, std::string>> RowTable::ReadIntactRows(std::string_view key) {

@@ -17,6 +17,9 @@ namespace seqsplit {
 // `row` starts with the columns of a RowTable.
 bool HasValidChecksum(const DatabaseRow& row);
 
+// Lets `database` read as much as possible of a corrupt file.
+Status TolerateCorruption(Database& database);
+
 // Fails with kDataCorrupt.
 Status ParseRowValue(std::string_view value, google::protobuf::MessageLite& message);
 
@@ -42,6 +45,10 @@ class RowTable {
   Status VisitRange(std::string_view key, int64_t begin, int64_t end, const ValueHandler& visit);
 
   Status VisitAll(const ValueHandler& visit);
+
+  // Visits the rows of a corrupt table that are readable and pass their checksums. A row can be
+  // visited twice.
+  Status VisitIntactRows(const Database::RowHandler& visit);
 
   // Returns the values of `key` by index, without those that fail their checksum.
   Result<std::map<int64_t, std::string>> ReadIntactRows(std::string_view key);

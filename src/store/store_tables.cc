@@ -30,6 +30,7 @@ wire::RecordMetadata TakePrivateFields(wire::RecordMetadata& metadata) {
   fields.set_idempotency_key(metadata.idempotency_key());
   fields.set_prompt_key_hash(metadata.prompt_key_hash());
   fields.set_first_message_hash(metadata.first_message_hash());
+  fields.set_file_owner_hash(metadata.file_owner_hash());
   fields.set_conversation_hash(metadata.conversation_hash());
   if (metadata.has_context_erasure())
     *fields.mutable_context_erasure() = metadata.context_erasure();
@@ -38,6 +39,7 @@ wire::RecordMetadata TakePrivateFields(wire::RecordMetadata& metadata) {
   metadata.clear_idempotency_key();
   metadata.clear_prompt_key_hash();
   metadata.clear_first_message_hash();
+  metadata.clear_file_owner_hash();
   metadata.clear_conversation_hash();
   return fields;
 }
@@ -141,6 +143,19 @@ void StoreTables::EraseKey(const std::string& response_id) {
   const auto record = FindRecord(response_id).value_or(std::nullopt);
   if (record && record->key) keys_.EraseAfterFailedDeletion(record->key->reference);
   if (record && record->summary_key) keys_.EraseAfterFailedDeletion(record->summary_key->reference);
+}
+
+Status StoreTables::VisitRecordKeys(const std::string& path, const KeyHandler& visit) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id, state_.Find(kKeyFileIdKey));
+  if (!file_id) return MakeError(ErrorCode::kDataCorrupt, "the store has no {}", kKeyFileIdKey);
+  SEQSPLIT_RETURN_IF_ERROR(keys_.ReadSlots(path, *file_id));
+  return summaries_.VisitIntactRows([&](const DatabaseRow& row) {
+    const StoredRecord record = DecodeSummary(row.GetBytes(3)).value_or(StoredRecord());
+    const std::optional<RecordKey>& key = record.key ? record.key : record.summary_key;
+    // A damaged key decrypts the record's fields to arbitrary values.
+    if (!key || keys_.IsMissing(key->reference)) return Status();
+    return visit(record.summary.metadata(), key->reference);
+  });
 }
 
 Status StoreTables::ImportRecord(wire::RecordSummary summary,
@@ -249,6 +264,7 @@ Status StoreTables::PutHeader(StoredRecord& record, const std::string& header) {
   ListedMetadata listed = ExtractListedMetadata(header);
   metadata.set_prompt_key_hash(listed.prompt_key_hash);
   metadata.set_first_message_hash(listed.first_message_hash);
+  metadata.set_file_owner_hash(listed.file_owner_hash);
   metadata.set_conversation_hash(listed.conversation_hash);
   if (listed.conversation_hash != 0) metadata.set_has_turn_index(listed.has_turn_index);
   SEQSPLIT_RETURN_IF_ERROR(

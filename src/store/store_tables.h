@@ -34,6 +34,11 @@ class StoreTables {
   // Erases a record's key without a write to the database. Has no effect on an unreadable row.
   void EraseKey(const std::string& response_id);
 
+  // In place of LoadKeys, for a store that can be corrupt: reads the key file at `path`, and visits
+  // each readable record that still has its key.
+  using KeyHandler = std::function<Status(wire::RecordMetadata, const wire::KeyReference&)>;
+  Status VisitRecordKeys(const std::string& path, const KeyHandler& visit);
+
   // Adds a record of schemas 1 to 3 from its rows' values. The rows of a corrupt one can be absent.
   Status ImportRecord(wire::RecordSummary summary, const std::optional<std::string>& header,
                       std::map<int64_t, std::string> token_rows);

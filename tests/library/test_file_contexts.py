@@ -7,6 +7,7 @@ import pytest
 from api_support import CHAT_PATH, build_chat_body
 from library_support import LibraryUser, build_file_question
 from local_cluster import LocalCluster, wait_until
+from store_support import find_record_key, has_stored_bytes
 
 # The model has one token for each byte.
 TEXT_BYTE_COUNT = 1536
@@ -165,14 +166,18 @@ def test_deletion_erases_the_records_of_the_steps_that_read_the_file(file, task,
     assert file.ben.request_json("GET", path, **options)["results"] == results
 
 
-def test_deletion_of_a_matter_hides_the_steps_of_a_private_review(file):
+def test_deletion_of_a_matter_erases_the_steps_of_a_private_review(cluster, file):
     body = {"documents": [{"file_id": file.id}], "columns": [{"question": "Rent?"}]}
     path = f"/v1/reviews/{file.ben.request_json('POST', '/v1/reviews', body)['id']}/run"
     file.ben.request_json("POST", path, {})
     records = file.ben.request_json("GET", "/v1/records")["data"]
     own_id = file.ben.request_json("POST", CHAT_PATH, build_chat_body())["id"]
+    nodes = cluster.nodes
+    keys = [key for item in records for node in nodes if (key := find_record_key(node, item["id"]))]
     file.ana.request_json("DELETE", f"/v1/vector_stores/{file.matter_id}")
-    assert records
+    assert keys
+    assert [item["id"] for item in file.ben.request_json("GET", "/v1/records")["data"]] == [own_id]
+    wait_until(lambda: not any(has_stored_bytes(node, *keys) for node in nodes))
     for record in records:
         file.ben.request_json("GET", f"/v1/records/{record['id']}", None, 404)
         file.ben.request_json("POST", f"/v1/records/{record['id']}/cancel", {}, 404)

@@ -102,6 +102,43 @@ def test_turns_that_a_client_sends_again_are_found_by_their_text(client):
     assert list_ids(client) == other_ids
 
 
+def test_follow_ups_with_edited_or_dropped_messages_are_named_as_uncertain(client):
+    first_id, first = continue_chat(client, [], "Hello")
+    second_id, second = continue_chat(client, first, "The code is 4711.", seed=1)
+    third_id, third = continue_chat(client, second, "Why?", seed=2)
+    histories = [
+        [*second[:3], {"role": "assistant", "content": "Edited"}],
+        [*first, {"role": "user", "content": "Edited"}, second[3]],
+        [first[0], {"role": "assistant", "content": "Edited"}, *second[2:]],
+        third[2:],
+        third[3:],
+    ]
+    uncertain_ids = [continue_chat(client, history, "And?", seed=3)[0] for history in histories]
+    uncertain_ids.append(create_turn(client, "Who?", uncertain_ids[0]))
+    other_ids = [
+        continue_chat(client, history, "And?", seed=4)[0] for history in (first, third[4:])
+    ]
+    assert client.delete_record(second_id, delete_later_turns=True)["later_turns"] == {
+        "ids": [third_id],
+        "deleted": True,
+        "is_complete": False,
+        "uncertain_ids": sorted(uncertain_ids),
+    }
+    assert list_ids(client) == {first_id, *uncertain_ids, *other_ids}
+
+
+def test_follow_up_that_is_kept_only_for_its_repeat_is_found(cluster):
+    ana = LibraryUser(cluster, "Ana")
+    body = {"input": "The code is 4711.", "max_output_tokens": 8}
+    first_id = ana.request_json("POST", "/v1/responses", body)["id"]
+    body |= {"input": "Why?", "previous_response_id": first_id, "store": False}
+    headers = {"Idempotency-Key": "why"}
+    second_id = ana.request_json("POST", "/v1/responses", body, headers=headers)["id"]
+    reply = ana.request_json("DELETE", f"/v1/responses/{first_id}?later_turns=delete")
+    assert reply["later_turns"] == {"ids": [second_id], "deleted": True, "is_complete": True}
+    ana.request_json("GET", f"/v1/records/{second_id}", None, 404)
+
+
 def test_reply_says_that_absent_nodes_can_have_later_turns(start_cluster):
     cluster = start_cluster(node_count=5)
     node = cluster.nodes[0]

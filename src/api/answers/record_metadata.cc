@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ByteRange, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MessageLocation, role, offset, byte_count, literal,
                                                 tool_calls, tool_call_id, suffix, is_rewritten,
                                                 file_ranges)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierTurns, first_message_key, turn_keys)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EarlierTurns, first_message_key, turn_keys,
+                                                message_keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromptTime, prompt_key, local_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThinkingMarkers, thinking_begin, thinking_end, answer_begin,
                                    answer_end)

@@ -40,6 +40,7 @@ struct PromptTime {
 struct EarlierTurns {
   std::string first_message_key;
   std::vector<std::string> turn_keys;
+  std::vector<std::string> message_keys;  // Release 0.3.0 stored none.
 };
 
 struct RecordMetadata {

@@ -47,6 +47,27 @@ std::vector<std::string> ComputeContentKeys(std::span<const ChatMessage> message
   return keys;
 }
 
+// Adds the keys of the assistant's messages from the one with `first_answer_index` on, and those of
+// the messages before each.
+void AppendMessageKeys(std::span<const ChatMessage> messages, size_t first_answer_index,
+                       std::vector<std::string>& keys) {
+  const ChatMessage* question = nullptr;
+  size_t answer_index = 0;
+  for (const ChatMessage& message : messages) {
+    if (message.role == "system") continue;
+    if (message.role != "assistant") {
+      question = &message;
+      continue;
+    }
+    for (const ChatMessage* part : {std::exchange(question, nullptr), &message}) {
+      if (answer_index >= first_answer_index && part != nullptr &&
+          (!part->content.empty() || !part->tool_calls.empty()))
+        keys.push_back(ExtendKey("", *part));
+    }
+    ++answer_index;
+  }
+}
+
 }  // namespace
 
 bool HasOnlyToolCalls(const ChatMessage& message) {
@@ -71,7 +92,10 @@ std::optional<EarlierTurns> LinkEarlierTurns(std::span<const ChatMessage> messag
                                              const Answer* previous) {
   if (std::ranges::count(messages, "assistant", &ChatMessage::role) == 0) return std::nullopt;
   EarlierTurns turns{ExtendKey("", FindFirstMessage(messages)), ComputeContentKeys(messages)};
-  if (previous == nullptr) return turns;
+  if (previous == nullptr) {
+    AppendMessageKeys(messages, /*first_answer_index=*/0, turns.message_keys);
+    return turns;
+  }
   // IDs distinguish conversations that have the same text.
   const std::optional<EarlierTurns>& inherited = previous->GetMetadata().earlier_turns;
   std::vector<std::string> keys =
@@ -82,6 +106,8 @@ std::optional<EarlierTurns> LinkEarlierTurns(std::span<const ChatMessage> messag
   for (size_t index = restored_count; index < turns.turn_keys.size(); ++index)
     keys.push_back(turns.turn_keys[index]);
   turns.turn_keys = std::move(keys);
+  if (inherited) turns.message_keys = inherited->message_keys;
+  AppendMessageKeys(messages, restored_count, turns.message_keys);
   return turns;
 }
 
@@ -89,8 +115,22 @@ EarlierTurns ComputeTurnKeys(const Answer& answer) {
   const std::vector<ChatMessage> messages = RestoreConversation(answer);
   EarlierTurns keys{ExtendKey("", FindFirstMessage(messages)), {ComputeIdKey(answer)}};
   if (const std::vector<std::string> content_keys = ComputeContentKeys(messages);
-      !content_keys.empty())
+      !content_keys.empty()) {
     keys.turn_keys.push_back(content_keys.back());
+    AppendMessageKeys(messages, content_keys.size() - 1, keys.message_keys);
+  }
+  return keys;
+}
+
+std::vector<std::string> ListTruncatedFirstMessageKeys(const Answer& answer) {
+  std::vector<std::string> keys;
+  for (const ChatMessage& message : RestoreConversation(answer)) {
+    if (message.role == "system") continue;
+    std::string key = ExtendKey("", message);
+    if (std::ranges::count(keys, key) == 0) keys.push_back(std::move(key));
+  }
+  if (!keys.empty()) keys.erase(keys.begin());
+  std::ranges::reverse(keys);
   return keys;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "api/answers/turn_links.h"
 
@@ -25,7 +26,11 @@ class LaterTurnSearch {
   Awaitable<ApiStatus> FindTurns() {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(context_.id));
     keys_ = ComputeTurnKeys(answer);
+    own_turns_ = answer.GetMetadata().earlier_turns.value_or(EarlierTurns());
     ApiStatus status = co_await CheckCandidates(keys_.first_message_key);
+    for (const std::string& key : ListTruncatedFirstMessageKeys(answer)) {
+      if (status) status = co_await CheckCandidates(key);
+    }
     if (status && !answer.GetMetadata().rotation_count)
       status = co_await CheckCandidates(ComputeLegacyFirstMessageKey(answer));
     co_return status ? CheckIsComplete() : status;
@@ -44,6 +49,9 @@ class LaterTurnSearch {
 
   // Newest first.
   const std::vector<std::string>& GetIds() const { return ids_; }
+  // Those with the turn's question or answer among other messages. They can be its edited
+  // follow-ups, or belong to other conversations.
+  const std::set<std::string>& GetUncertainIds() const { return uncertain_ids_; }
 
  private:
   ApiStatus CheckIsComplete() const {
@@ -64,14 +72,31 @@ class LaterTurnSearch {
     co_return Answer::Create(context_.services.vocabularies, record);
   }
 
-  Awaitable<ApiResult<std::vector<std::string>>> ReadTurnKeys(const RecordListEntry& entry) const {
+  Awaitable<ApiResult<EarlierTurns>> ReadEarlierTurns(const RecordListEntry& entry) const {
     const json metadata = json::parse(entry.listed_metadata);
-    if (metadata.contains("earlier_turns"))
-      co_return metadata["earlier_turns"].value("turn_keys", std::vector<std::string>());
+    if (metadata.contains("earlier_turns")) {
+      const auto get_keys = [&](const char* name) {
+        return metadata["earlier_turns"].value(name, std::vector<std::string>());
+      };
+      co_return EarlierTurns{"", get_keys("turn_keys"), get_keys("message_keys")};
+    }
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(entry.response_id));
     co_return LinkEarlierTurns(answer.RestorePromptMessages(), /*previous=*/nullptr)
-        .value_or(EarlierTurns())
-        .turn_keys;
+        .value_or(EarlierTurns());
+  }
+
+  void ClassifyCandidate(const std::string& response_id, const EarlierTurns& turns) {
+    const auto has_common_key = [](const auto& left, const auto& right) {
+      return std::ranges::find_first_of(left, right) != left.end();
+    };
+    // An earlier turn, or another version of this one, can have an equal question before it.
+    const bool is_later =
+        std::ranges::mismatch(turns.turn_keys, own_turns_.turn_keys).in1 != turns.turn_keys.end();
+    if (has_common_key(turns.turn_keys, keys_.turn_keys)) {
+      ids_.push_back(response_id);
+    } else if (is_later && has_common_key(turns.message_keys, keys_.message_keys)) {
+      uncertain_ids_.insert(response_id);
+    }
   }
 
   Awaitable<ApiStatus> CheckCandidates(std::string first_message_key) {
@@ -85,10 +110,9 @@ class LaterTurnSearch {
         if (entry.response_id == context_.id ||
             !context_.principal.CanReadRecord(entry.listed_metadata))
           continue;
-        const ApiResult<std::vector<std::string>> keys = co_await ReadTurnKeys(entry);
-        if (!keys && keys.error().status != 404) co_return std::unexpected(keys.error());
-        if (keys && std::ranges::find_first_of(*keys, keys_.turn_keys) != keys->end())
-          ids_.push_back(entry.response_id);
+        const ApiResult<EarlierTurns> turns = co_await ReadEarlierTurns(entry);
+        if (!turns && turns.error().status != 404) co_return std::unexpected(turns.error());
+        if (turns) ClassifyCandidate(entry.response_id, *turns);
       }
       if (!listed.is_truncated) co_return ApiStatus();
       call.cursor_response_id = listed.records.back().response_id;
@@ -99,7 +123,9 @@ class LaterTurnSearch {
   const RequestContext& context_;
   Clock::time_point deadline_;
   EarlierTurns keys_;
+  EarlierTurns own_turns_;  // Those that the deleted record itself contains.
   std::vector<std::string> ids_;
+  std::set<std::string> uncertain_ids_;
   std::vector<NodeId> missing_nodes_;
 };
 
@@ -156,9 +182,15 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
   }
   if (!deletes_later_turns && !search.GetIds().empty())
     context.AddWarning("The records in 'later_turns.ids' still contain this record's text.");
-  const json later_turns = {{"ids", search.GetIds()},
-                            {"deleted", deletes_later_turns},
-                            {"is_complete", search_status.has_value()}};
+  json later_turns = {{"ids", search.GetIds()},
+                      {"deleted", deletes_later_turns},
+                      {"is_complete", search_status && search.GetUncertainIds().empty()}};
+  if (!search.GetUncertainIds().empty()) {
+    later_turns["uncertain_ids"] = search.GetUncertainIds();
+    context.AddWarning(
+        "The records in 'later_turns.uncertain_ids' contain this record's question or answer, and "
+        "were not deleted.");
+  }
   co_return BuildChangeResponse(change, {{"id", context.id},
                                          {"object", object_type},
                                          {"deleted", true},

@@ -52,7 +52,9 @@ async function deleteTurn(client, record) {
   // A repeat after a failover gets no reply, because the record is gone.
   let laterTurns = { ids: [], is_complete: false };
   const unreachedNodes = await deleteRecords(client, [record], (reply) => (laterTurns = reply.later_turns));
-  if (!laterTurns.is_complete) alert("The answer is deleted. Its text can stay in later answers of its conversation, which could not be listed.");
+  const uncertainCount = laterTurns.uncertain_ids?.length;
+  if (uncertainCount) alert(`The answer is deleted. Other answers (${uncertainCount}) have its question or its text among their earlier messages, and stay.`);
+  else if (!laterTurns.is_complete) alert("The answer is deleted. Its text can stay in later answers of its conversation, which could not be listed.");
   const laterIds = laterTurns.ids;
   const question = `Its text stays in the later answers of its conversation (${laterIds.length}). Delete those too?`;
   if (laterIds.length === 0 || !confirm(question)) return unreachedNodes;

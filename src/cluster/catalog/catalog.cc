@@ -212,13 +212,18 @@ bool Catalog::IsBlobDeleted(const std::string& owner_id, const std::string& blob
 }
 
 // The record of a review's step has the ID of its file's blob as its first message key.
-bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
+bool Catalog::IsStepOfDeletedFile(const wire::RecordMetadata& record) const {
   return deleted_blob_hashes_.contains(record.first_message_hash()) ||
+         purged_matter_hashes_.contains(record.file_owner_hash());
+}
+
+bool Catalog::IsConversationDeleted(const wire::RecordMetadata& record) const {
+  return IsStepOfDeletedFile(record) ||
          seqsplit::IsConversationDeleted(std::bind_front(&Catalog::Find, this), record);
 }
 
 bool Catalog::IsErased(const wire::RecordMetadata& record) const {
-  return deleted_blob_hashes_.contains(record.first_message_hash()) ||
+  return IsStepOfDeletedFile(record) ||
          seqsplit::IsErased(std::bind_front(&Catalog::Find, this), record);
 }
 
@@ -342,6 +347,8 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   if (entry.kind() == wire::CatalogEntry::LEGACY_STORAGE_NODE)
     legacy_storage_nodes_.insert(entry.key());
   if (entry.kind() == wire::CatalogEntry::PURGE) new_purges_.push_back(entry.key());
+  if (entry.kind() == wire::CatalogEntry::PURGE && IsMatterPrincipal(entry.key()))
+    purged_matter_hashes_.insert(HashPromptKey(entry.key()));
   if (const std::optional<NodeId> node = ParseRemovedNode(entry)) removed_nodes_.insert(*node);
   if (const std::optional<uint64_t> hash = ParseDeletedBlobHash(entry))
     deleted_blob_hashes_.insert(*hash);

@@ -128,6 +128,7 @@ class Catalog {
   // Returns true if `entry` has expired, and otherwise lowers the time of the next expiry to its
   // own.
   bool CheckExpiry(const wire::CatalogEntry& entry);
+  bool IsStepOfDeletedFile(const wire::RecordMetadata& record) const;
   bool Insert(const wire::CatalogEntry& entry);
   void ToggleDigests(Bucket& bucket, const wire::CatalogEntry& entry);
   void DropEntries(const std::function<bool(const wire::CatalogEntry&)>& should_drop);
@@ -145,7 +146,8 @@ class Catalog {
   std::vector<std::string> new_deletions_;
   std::vector<std::string> new_purges_;
   std::vector<wire::ContextErasure> new_erasures_;
-  std::set<uint64_t> deleted_blob_hashes_;  // The conversation hashes of their markers.
+  std::set<uint64_t> deleted_blob_hashes_;   // The conversation hashes of their markers.
+  std::set<uint64_t> purged_matter_hashes_;  // As RecordMetadata::file_owner_hash.
   // No marker expires before one of these times is reached.
   int64_t next_expiry_time_ms_ = 0;
   int64_t next_expiry_unix_ms_ = 0;

@@ -37,6 +37,7 @@ RecordListing::RecordListing(ReplicationContext& context, const ListRecordsCall&
   request_.set_idempotency_key(idempotency_key);
   request_.set_prompt_key_hash(
       HashPromptKey(needs_one_record_ ? call.prompt_key : call.first_message_key));
+  request_.set_includes_temporary(!call.first_message_key.empty());
   request_.set_limit(call.limit);
   if (!call.cursor_created_unix_ms) {
     request_.set_position_response_id(call.cursor_response_id);

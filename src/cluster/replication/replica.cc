@@ -281,7 +281,7 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   }
   ReadListedMetadata read{.max_byte_count = kMaxListedMetadataByteCount};
   records_.VisitMatches(request, [&](const wire::RecordSummary& summary) {
-    if (summary.metadata().is_temporary()) return true;
+    if (summary.metadata().is_temporary() && !request.includes_temporary()) return true;
     if (reply.records_size() == std::clamp(request.limit(), 1, kMaxListedRecordCount)) {
       SetNextCursor(reply.records().rbegin()->metadata(), reply);
       return false;

@@ -46,6 +46,8 @@ class Replica {
   // records of `principal`.
   void EraseConversation(const std::string& principal, uint64_t conversation_hash);
 
+  const std::set<std::string>& GetStepPersonIds() const { return step_person_ids_; }
+
   // Erases the released summaries of these records, a bounded number at a time.
   void EraseReleasedSummaries(std::set<std::string> response_ids);
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // A store that cannot continue in its cluster moves to DATA_DIRECTORY/set-aside/UTC_TIME/, with a
-// copy of the state file and the file reason.txt. No node reads or erases it afterwards.
+// copy of the state file and the file reason.txt. Only SetAsideErasure changes it afterwards.
 
 #include <filesystem>
 #include <string>

@@ -536,3 +536,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The steps of a private review outlasted the matter whose files they had read](private-steps-outlasted-their-matter.md)
 - [The credential names of a person whom 0.3.0 purged stayed in the stores](purged-credential-names-stayed.md)
 - [`sync` stored Word's previous version, and two first syncs created two matters](sync-stored-old-versions-and-two-matters.md)
+- [Compare and Ask showed two files under one name](page-omitted-a-files-path.md)

@@ -8,8 +8,8 @@
 
 **Fix.** One grammar in `ListSectionReferences` covers those lists, for citations too. Attachments are looked up among their headings outside lists. The check rewrites the other styles of definition to the usual one, so the selection of passages keeps its calibrated rules.
 
-**Measured** on 60 CUAD contracts, by distinct subjects, with model-labelled verdicts from excerpts. There are 19 new findings: 18 attachments that the files lack, and one unused term. Five false findings are gone. The findings of all 60 were read during the work, so this is no rate for unseen contracts.
+**Measured** on 55 CUAD contracts, by distinct subjects, with model-labelled verdicts from excerpts. There are 19 new findings: 18 attachments that the files lack, and one unused term. Five false findings are gone. The findings of all 55 were read during the work, so this is no rate for unseen contracts. The earlier rules gave 13 missing sections on 27 unseen contracts, of which 4 were false and 7 undecided.
 
-**Failed attempt.** A wider pattern for detached heading numbers consumed the full stop of the previous one, and added two false findings in "2.2. 2.3. 2.4.".
+**Failed attempts.** The first pattern for a reference across a page break took quadratic time in a run of line ends. A wider pattern for detached heading numbers consumed the full stop of the previous one, and added two false findings in "2.2. 2.3. 2.4.".
 
 **Tests.** `DocumentChecksTest.FindsEachNumberOfAListOfReferences`, `FindsAnAttachmentThatIsOnlyNamed`, `ReadsEachStyleOfDefinition`.

@@ -163,8 +163,15 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
                           fmt::format("The document has no section {}.", label),
                           reference.text.begin()});
     } else if (reported_attachments.insert(label).second) {
+      // A label has "1" for the letter or numeral "I", and so the message needs the text's own.
+      static const TextPattern kNumeral(R"(\b[IVX]++\z)");
+      const auto numeral = kNumeral.FindFirstMatch(reference.text);
+      const std::string name =
+          numeral ? fmt::format("{} {}{}", label.substr(0, label.find(' ')), (*numeral)[0],
+                                GetAttachmentSuffix(document.text, reference.text))
+                  : label;
       findings.push_back({FindingType::kMissingAttachment, label,
-                          fmt::format("The file does not include {}.", label),
+                          fmt::format("The file does not include {}.", name),
                           reference.text.begin()});
     }
   }

@@ -85,6 +85,9 @@ TEST(DocumentChecksTest, FindsAnAttachmentThatIsOnlyNamed) {
   EXPECT_THAT(ListSubjects("See Exhibit C-1 and Exhibit C.", "EXHIBIT C-1\nPrices"), IsEmpty());
   EXPECT_THAT(ListSubjects("See Exhibit C-1.", "EXHIBIT C-2\nPrices"), ElementsAre("exhibit C-1"));
   EXPECT_THAT(ListSubjects("See Exhibit C-1.", "EXHIBIT C\nC-1 Prices"), IsEmpty());
+  EXPECT_THAT(DescribeFindings("1. Rent. It is in Exhibit I.\n2. Law."),
+              ElementsAre("section 1, page 1: The file does not include exhibit I."));
+  EXPECT_THAT(ListSubjects("It is in Section" + std::string(300'000, '\n')), IsEmpty());
   const std::string list = "List of exhibits\nExhibit A - Goods\nExhibit C - Prices\n";
   EXPECT_THAT(ListSubjects("See Exhibit C.", list + "EXHIBIT A - Goods\nBolts."),
               ElementsAre("exhibit C"));

@@ -60,7 +60,7 @@ std::string JoinWrappedReferences(std::string text) {
   static const TextPattern kWrappedReference(
       R"((?:(?:\b(?i:in|under|to|of|with|by|on|from|and|or|see|per|notwithstanding)|,) |\())"
       R"((?i:(?:sub-?)?(?:section|clause|paragraph)|article|exhibit|schedule|annex|appendix)"
-      R"(|attachment|(?:§)++)s? ?(\s*\n\s*+)(?=\d|(?:[IVX]++|[A-Z])\b))");
+      R"(|attachment|(?:§)++)s? ?([^\S\n]*+\n\s*+)(?=\d|(?:[IVX]++|[A-Z])\b))");
   for (const TextPattern::Match& match : kWrappedReference.FindAllMatches(text)) {
     const std::span gap(&text[match[1].data() - text.data()], match[1].size());
     // A blank line ends a paragraph, unless a page ends there.

@@ -1,5 +1,6 @@
 """The page keeps a stored file's encoding, and shows its path."""
 
+import pytest
 from local_cluster import wait_until
 from sync_support import SyncedDirectory
 
@@ -26,3 +27,15 @@ def test_repeated_upload_keeps_the_encoding_of_a_stored_file(cluster, page, tmp_
     assert page.get_texts(".uploads [role=status]") == ["2 of 2 files saved"]
     assert directory.map_paths_to_ids() == file_ids
     assert [SENTENCE in text for text in directory.list_texts()] == [True, True]
+
+
+@pytest.mark.parametrize("action", ["compare", "ask"])
+def test_compare_and_ask_name_files_by_their_paths(cluster, page, tmp_path, action):
+    paths = ["draft/lease.txt", "signed/lease.txt"]
+    directory = SyncedDirectory(cluster, tmp_path)
+    directory.write_files(*paths)
+    directory.run_sync()
+    open_matter(page, directory)
+    page.find(".files th input").click()
+    page.find(f".{action}-files").click()
+    wait_until(lambda: sorted(page.get_texts("main:not([hidden]) .document-name")) == paths)

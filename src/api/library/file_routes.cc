@@ -6,6 +6,7 @@
 #include "api/library/library_format.h"
 #include "api/requests/document_conversion.h"
 #include "documents/page_image_json.h"
+#include "library/file_label.h"
 #include "library/file_text.h"
 
 namespace seqsplit {
@@ -117,7 +118,10 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
       SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
       SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, file));
       json body = json::parse(EncodeFileText(text));
-      body.update({{"id", file.id}, {"filename", file.name}, {"token_count", file.token_count}});
+      body.update({{"id", file.id},
+                   {"filename", file.name},
+                   {"label", GetFileLabel(file)},
+                   {"token_count", file.token_count}});
       return BuildJsonResponse(body);
     }
     // A browser must not render an uploaded HTML file in this origin.

@@ -181,8 +181,8 @@ export class Attachments {
       entry.status.textContent = `Reading the pages: ${completedCount} of ${pageCount} pages`;
     };
     try {
-      const { text, warnings, token_count: tokenCount, filename } = await readText(signal, onProgress);
-      entry.name = filename ?? entry.name;
+      const { text, warnings, token_count: tokenCount, filename, label } = await readText(signal, onProgress);
+      entry.name = label ?? filename ?? entry.name;
       entry.document = { name: entry.name, text, warnings, tokenCount, fileId: entry.fileId };
       entry.status.textContent = "";
     } catch (error) {

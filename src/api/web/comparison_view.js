@@ -34,7 +34,7 @@ class VersionSlot {
     return this.loadDocument(file.name, convertFile, () => this.openFile(file, "windows-1252"));
   }
 
-  /** `readDocument(signal)` resolves to `{text, warnings}`, which can also have a `filename`. */
+  /** `readDocument(signal)` resolves to `{text, warnings}`, which can also have a `filename` and a `label`. */
   async loadDocument(name, readDocument, retryWithCodePage) {
     this.#controller.abort();
     const signal = AbortSignal.any([this.signal, (this.#controller = new AbortController()).signal]);
@@ -42,9 +42,9 @@ class VersionSlot {
     this.#showStatus(name, "Opening…");
     this.onChange();
     try {
-      const { filename = name, text, warnings } = await readDocument(signal);
+      const { filename = name, label = filename, text, warnings } = await readDocument(signal);
       signal.throwIfAborted();
-      this.document = { name: filename, text, warnings };
+      this.document = { name: label, text, warnings };
       this.#card.replaceChildren(createDocumentCard(this.document));
     } catch (error) {
       if (signal.aborted) return;

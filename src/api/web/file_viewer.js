@@ -82,7 +82,7 @@ class FileViewer {
   }
 
   async #downloadFile() {
-    downloadBlob(await this.client.requestBlob("GET", formatFilePath(this.file.id, "content")), this.file.name);
+    downloadBlob(await this.client.requestBlob("GET", formatFilePath(this.file.id, "content")), this.file.name.split("/").at(-1));
   }
 
   async #readText() {

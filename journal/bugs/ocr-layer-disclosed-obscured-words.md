@@ -58,11 +58,12 @@ Disclosed words on synthetic pages in three fonts with bold and italic words, cl
 |---|---|---|---|---|---|---|
 | 1-bit mosaic of 4, 5 or 7 pixels | 143 | 123 | 0 | 72 | 25 | 2 |
 | Thin zigzag | 48 | 39 | 6 | 24 | 15 | 12 |
-| Loops | 48 | 10 | 0 | 24 | 8 | 5 |
+| Loops | 48 | 10 | 2 | 24 | 8 | 5 |
 
-**Cost.** None of 4,302 legible words was lost on clean, fax, JPEG, 100 dpi and dark scans. With the development seed, 3 of 4,310 were.
+**Cost.** None of 4,302 legible words was lost on clean, fax, JPEG, 100 dpi and dark scans. With the development seed, 3 of 4,310 were. On pages with dotted shading, 6 more of 5,173 were lost.
 
 **Failed attempts.** Ignoring the rows near the baseline, so that serifs connect no letters, also cut a zigzag into pieces: 23 of 48 words stayed, and 3 with those rows. Without the negative of a dark band, a white heading was one stroke.
+An underline was one too, which lost 209 of 5,262 words on pages with underlines. Horizontal runs of 1 em are now removed first, and 1 is lost.
 
 **Still open.** Arabic and Indic letters are connected in print. A Latin word stays if OCR still finds two thirds of its letters.
 

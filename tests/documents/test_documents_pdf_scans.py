@@ -242,3 +242,12 @@ def test_word_under_a_fine_mosaic_or_a_scribble_is_omitted(word, method):
         draw_scribble(scan, 132)
     expected_text = " ".join([*CLAUSE * 5, "[illegible]"])
     assert read_searchable_scan(scan, draw_clauses_and_word, word=word) == expected_text
+
+
+def test_underlined_word_of_another_script_is_no_scribble():
+    scan = scan_clauses_and_word("Иванъ").convert("L")
+    scale = scan.width / 595
+    underline = [value * scale for value in (98, 842 - 599, 134, 842 - 599)]
+    ImageDraw.Draw(scan).line(underline, fill=0, width=3)
+    expected_text = " ".join([*CLAUSE * 5, "Иванъ"])
+    assert read_searchable_scan(scan, draw_clauses_and_word, word="Иванъ") == expected_text

@@ -225,11 +225,14 @@ bool HasScribble(std::span<const PdfGlyph> word, std::span<const SampleColumn> c
   const auto [darkest, lightest] = FindGrayRange(columns);
   Image ink(pixCreate(static_cast<int>(columns.size()), kColumnHeight, 1));
   if (!ink) throw std::bad_alloc();
-  // An underline is below kMinRow, or does not touch every letter.
   for (int column = 0; column < std::ssize(columns); ++column) {
     for (int row = kMinRow; row < kColumnHeight; ++row)
       pixSetPixel(ink.get(), column, row, 2 * columns[column][row] < darkest + lightest);
   }
+  // An underline or a rule spans the word too.
+  const Image rules(pixOpenBrick(nullptr, ink.get(), kSamplesPerEm, 1));
+  pixDilateBrick(rules.get(), rules.get(), 3, 3);
+  pixSubtract(ink.get(), ink.get(), rules.get());
   Boxa* boxes = pixConnCompBB(ink.get(), /*connectivity=*/8);
   int max_width = 0;
   boxaSizeRange(boxes, nullptr, nullptr, &max_width, nullptr);

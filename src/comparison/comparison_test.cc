@@ -118,6 +118,9 @@ TEST(ComparisonTest, ReportsACopiedRowThatIsNoRepeatedHeading) {
   const std::string table = "| Item | Fee |\n| A | $1 |\n| B | $2 |\n";
   for (const char* row : {"| Item | Fee |", "\f| B | $2 |", "Tax\n\f| Item | Fee |"})
     EXPECT_THAT(DescribeChanges(table, table + row), ElementsAre(HasSubstr("|"))) << row;
+  const std::string rows = "| Monthly | $5 |\n| Monthly | $5 |\n";
+  EXPECT_THAT(DescribeChanges(rows + rows, rows + '\f' + rows), IsEmpty());
+  EXPECT_THAT(DescribeChanges(rows, rows + "\f| Monthly | $5 |"), ElementsAre(HasSubstr("$5")));
 }
 
 TEST(ComparisonTest, GivesNoPageInALongTextWithoutPageBreaks) {

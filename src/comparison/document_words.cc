@@ -239,22 +239,27 @@ void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
   }
 }
 
-// Returns the rows that repeat their table's first rows at the top of a page.
+// Returns the rows that repeat their table's first rows at the top of a page. A row that the table
+// also repeats elsewhere, such as an equal instalment, is no heading.
 std::vector<std::string_view> ListRepeatedHeadingRows(std::string_view text) {
   static const TextPattern kLine(R"((\f?)(?:(\|[^\n]*+)|(\[(?:header|footer): [^\n]*+)|[^\n]++))");
   std::vector<std::string_view> repeated_rows;
   std::vector<std::string_view> table_rows;
+  std::map<std::string_view, int> row_counts;
   std::optional<size_t> heading_index;  // Of the row that the next one can repeat.
   for (const auto& [line, page_break, row, margin_line, unused] : kLine.FindAllMatches(text)) {
     if (!page_break.empty()) heading_index = 0;
     if (row.empty()) {
-      if (margin_line.empty() && line != page_break) table_rows.clear();
+      if (!margin_line.empty() || line == page_break) continue;
+      table_rows.clear();
+      row_counts.clear();
     } else if (heading_index && *heading_index + 1 < table_rows.size() &&
-               table_rows[*heading_index] == row) {
+               table_rows[*heading_index] == row && row_counts[row] == 1) {
       repeated_rows.push_back(row);
       ++*heading_index;
     } else {
       table_rows.push_back(row);
+      ++row_counts[row];
       heading_index.reset();
     }
   }

@@ -66,8 +66,8 @@ Status RunSync(SyncOptions options, ClusterEndpoints endpoints) {
   options.directory = (fs::absolute(options.directory) / "").lexically_normal().parent_path();
   SEQSPLIT_ASSIGN_OR_RETURN(const DirectoryScan scan, ScanDirectory(options.directory));
   SEQSPLIT_ASSIGN_OR_RETURN(endpoints.urls, ListFailoverUrls(endpoints, kConnectTimeout));
-  // A wrong address or key fails here at once, without the retries of MatterClient.
-  SEQSPLIT_ASSIGN_OR_RETURN(const json person, RequestJson(endpoints, {.path = "/v1/me"}));
+  SEQSPLIT_ASSIGN_OR_RETURN(const json person,
+                            RetryRequest(endpoints, {.path = "/v1/me"}, kConnectTimeout));
   options.person_id = person.value("id", "");
   MatterClient client(endpoints);
   SEQSPLIT_ASSIGN_OR_RETURN(const bool is_new,
@@ -105,7 +105,12 @@ CommandAction DefineSyncCommand(CLI::App& parser) {
   parser.add_option("--encoding", options->text_encoding,
                     "The encoding of text files; default: UTF-8");
   return BindToCluster(parser, [options](const ClusterEndpoints& endpoints) {
-    return RunSync(*options, endpoints);
+    // A watcher can start before the cluster, as after a power failure. Each attempt takes at
+    // least kConnectTimeout.
+    Status status = RunSync(*options, endpoints);
+    while (options->watches && !status && status.error().code == ErrorCode::kUnavailable)
+      status = RunSync(*options, endpoints);
+    return status;
   });
 }
 

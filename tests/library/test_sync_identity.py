@@ -304,3 +304,17 @@ def test_watch_catches_up_after_an_outage_of_the_directory(directory, tmp_path):
         wait_until(lambda: directory.list_paths() == paths, 60)
     finally:
         watcher.terminate()
+
+
+def test_watch_that_starts_during_an_outage_waits_for_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    directory = SyncedDirectory(cluster, tmp_path / "contracts")
+    directory.write_files("a.txt")
+    for node in cluster.nodes:
+        node.stop()
+    watcher = directory.start_sync("--watch")
+    wait_until(lambda: "no node can answer" in cluster.log_path.read_text())
+    for node in cluster.nodes:
+        cluster.start_node(node, wait_until_ready=node is cluster.nodes[-1])
+    assert watcher.poll() is None
+    wait_until(lambda: directory.user.node.is_ready() and directory.list_paths(), 60)

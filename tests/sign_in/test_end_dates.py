@@ -53,3 +53,14 @@ def test_program_key_survives_a_clock_jump_past_the_end_date(node, directory, of
     wait_until(lambda: get_key_status(node, key) == 401)
     offset_path.write_text("+0")
     wait_until(lambda: get_key_status(node, key) == 200)
+
+
+def test_session_from_a_clock_that_was_ahead_ends_with_its_correction(node, directory, offset_path):
+    account = directory.create_account()
+    earlier_token = sign_in(node, account.username)["api_key"]
+    offset_path.write_text("+20d")
+    wait_until(lambda: get_key_status(node, earlier_token) == 401)
+    token = sign_in(node, account.username)["api_key"]
+    assert get_key_status(node, token) == 200
+    offset_path.write_text("+0")
+    wait_until(lambda: get_key_status(node, token) == 401, 10)

@@ -92,11 +92,20 @@ Awaitable<ApiResult<Principal>> ReadCurrentKey(ClusterService& cluster,
   co_return principal;
 }
 
+// A session from a clock that was ahead would otherwise last longer by that clock's error. The
+// tolerance covers a clock that is set to the local time of any zone.
+bool IsFromFutureClock(const Credential& credential, int64_t unix_ms) {
+  constexpr int64_t kToleranceMs = std::chrono::hours(24) / std::chrono::milliseconds(1);
+  return credential.kind == CredentialKind::kSession &&
+         credential.created_unix_ms > unix_ms + kToleranceMs;
+}
+
 Result<Credential> FindCredential(const RegistryRead& slots, const std::string& secret_hash) {
   for (const auto& [registry_key, value] : slots.entries) {
     const std::optional<Credential> credential = ParseCredential(registry_key, value);
-    if (!credential || credential->secret_hash != secret_hash ||
-        credential->IsExpired(GetUnixTimeMs()))
+    const int64_t unix_ms = GetUnixTimeMs();
+    if (!credential || credential->secret_hash != secret_hash || credential->IsExpired(unix_ms) ||
+        IsFromFutureClock(*credential, unix_ms))
       continue;
     SEQSPLIT_RETURN_IF_ERROR(credential->CheckIsActive());
     return *credential;

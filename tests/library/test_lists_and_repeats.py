@@ -67,6 +67,31 @@ def test_loop_yields_every_item_in_order(user, clients, kind):
         ids = [item_id for item_id in ids if item_id not in listed_ids[1::2]]
 
 
+@pytest.mark.parametrize("order", ["asc", "desc"])
+def test_loop_yields_every_input_item_in_order(clients, order):
+    texts = [f"Message {index}" for index in range(ITEM_COUNT)]
+    roles = itertools.cycle(["user", "assistant"])
+    messages = [{"role": next(roles), "content": text} for text in texts]
+    response = clients[0].responses.create(model="any", input=messages, max_output_tokens=1)
+    items = clients[1].responses.input_items.list(response.id, order=order, limit=2)
+    assert [item.content[0].text for item in items] == (texts if order == "asc" else texts[::-1])
+
+
+def test_every_list_with_an_order_has_a_test_with_the_sdk(user):
+    def has_order(operation):
+        parameters = operation.get("parameters", [])
+        return any((item.get("name") or item["$ref"]).endswith("order") for item in parameters)
+
+    paths = user.openapi["paths"]
+    assert {path for path in paths if has_order(paths[path].get("get", {}))} == {
+        "/v1/files",
+        "/v1/responses/{id}/input_items",
+        "/v1/vector_stores",
+        "/v1/vector_stores/{id}/files",
+        "/v1/vector_stores/{id}/file_batches/{child_id}/files",
+    }
+
+
 def test_list_of_checklists_continues_after_changes_and_deletions(user):
     body = {"name": "Lease", "columns": [{"question": "Rent?"}]}
     ids = [user.request_json("POST", "/v1/checklists", body)["id"] for _ in range(4)]

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
 from audit_support import list_entries
-from directory_support import LocalDirectory, sign_in
+from directory_support import ADMINS_DN, LocalDirectory, get_key_status, sign_in
 from library_support import LibraryUser, build_file_question
 from local_cluster import LocalCluster, wait_until
 
@@ -55,45 +55,95 @@ def list_routes(user):
     ]
 
 
-def start_request(user, node, method, path, matter_id=None):
+def start_request(user, node, method, path, matter_id=None, body=None):
     """Returns a connection whose request lacks the last byte of its body, which is `}`."""
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.url).netloc, timeout=60)
-    headers = {"Authorization": f"Bearer {user.api_key}", "Content-Length": "2"}
+    content = json.dumps(body or {}).encode()
+    headers = {"Authorization": f"Bearer {user.api_key}", "Content-Length": str(len(content))}
     headers |= {"Seqsplit-Matter": matter_id} if matter_id else {}
-    connection.request(method, path, b"{", headers)
+    connection.request(method, path, content[:-1], headers)
     return connection
 
 
-@pytest.mark.parametrize("loss", ["key", "membership", "matter"])
-def test_every_route_refuses_a_request_that_loses_access_before_its_end(cluster, loss):
-    ana, _, matter_id = create_shared_matter(cluster)
-    file_id = ana.upload_file(matter_id, b"The rent is 5.")["id"]
+def create_credential_user(cluster, loss):
+    """Returns an admin with a credential that `loss` can end, and the function that revokes it."""
+    if loss not in ("session", "program key", "account", "directory"):
+        user = LibraryUser(cluster, "Ben", admin=True)
+        user.key_id = user.id
+        return user, lambda: user.node.request_json(f"/v1/admin/keys/{user.id}", method="DELETE")
+    user, account = LibraryUser(cluster, "Unused"), cluster.accounts.create_account()
+    cluster.accounts.modify_entry(ADMINS_DN, "add", "member", account.dn)
+    token = sign_in(user.node, account.username)["api_key"]
+    key = sign_in(user.node, account.username)
+    user.id, path = key["person_id"], f"/v1/me/sessions/{key['id']}"
+    if loss == "program key":
+        key = user.node.request_json("/v1/me/keys", {"name": "Mail", "admin": True}, api_key=token)
+        path = f"/v1/me/keys/{key['id']}"
+    user.key_id, user.api_key = key["id"], key["api_key"]
+
+    def disable_account():
+        cluster.accounts.modify_entry(account.dn, "add", "shadowExpire", "1")
+        wait_until(lambda: get_key_status(user.node, token) == 401)
+
+    if loss == "account":
+        return user, disable_account
+    return user, lambda: user.node.request_json(path, method="DELETE", api_key=token)
+
+
+@pytest.mark.parametrize(
+    "loss", ["key", "session", "program key", "account", "directory", "membership", "matter"]
+)
+def test_every_route_refuses_a_request_that_loses_access_before_its_end(slow_cluster, loss):
+    ana, _, matter_id = create_shared_matter(slow_cluster)
+    file_id = ana.upload_file(matter_id, f"The {loss} is {40 * 'new '}.".encode())["id"]
+    question = build_file_question(file_id, token_count=1)
+    parts = [{"type": "input_file", "file_id": file_id}]
+    bodies = {
+        CHAT_PATH: question,
+        "/v1/responses": {"input": [{"role": "user", "content": parts}], "max_output_tokens": 1},
+    }
     routes = list_routes(ana)
-    if loss != "key":
+    loses_matter = loss in ("membership", "matter")
+    if loses_matter:
         routes = [route for route in routes if not route[1].startswith(("/v1/admin", "/metrics"))]
-    users, connections = [], {}
-    for index, (method, pattern) in enumerate(routes):
-        # A person has a limit of open requests.
-        if index % 32 == 0:
-            users.append(LibraryUser(cluster, "Ben", admin=True))
-            ana.set_member(matter_id, users[-1], "edit")
-        path = pattern.format(id=matter_id if "vector" in pattern else file_id, child_id=file_id)
-        connections[method, pattern] = start_request(users[-1], ana.node, method, path, matter_id)
+    # A person has a limit of open requests.
+    users = dict(create_credential_user(slow_cluster, loss) for _ in routes[::32])
     for user in users:
-        if loss == "key":
-            ana.node.request_json(f"/v1/admin/keys/{user.id}", method="DELETE")
-        elif loss == "membership":
-            ana.set_member(matter_id, user, None)
+        ana.set_member(matter_id, user, "edit")
+
+    def list_successes():
+        return [
+            entry
+            for user in users
+            for entry in list_entries(ana.node, person=user.id, outcome="succeeded")
+            if entry["key_id"] == user.key_id and entry["action"] != "session.create"
+        ]
+
+    connections = {}
+    for index, (method, pattern) in enumerate(routes):
+        path = pattern.format(id=matter_id if "vector" in pattern else file_id, child_id=file_id)
+        connections[method, pattern] = start_request(
+            list(users)[index // 32], ana.node, method, path, matter_id, bodies.get(pattern)
+        )
     if loss == "matter":
         ana.request_json("DELETE", f"/v1/vector_stores/{matter_id}")
-    statuses = {}
+    elif loss == "directory":
+        slow_cluster.run_command("directory", "remove")
+    else:
+        for user, revoke_credential in users.items():
+            ana.set_member(matter_id, user, None) if loses_matter else revoke_credential()
+    start_unix_ms, statuses = 1000 * time.time(), {}
     for route, connection in connections.items():
         with contextlib.closing(connection):
             connection.send(b"}")
             statuses[route] = connection.getresponse().status
-    assert statuses == dict.fromkeys(routes, 401 if loss == "key" else 404)
-    for user in users:
-        assert list_entries(ana.node, person=user.id, outcome="succeeded") == []
+    if loss == "directory":
+        slow_cluster.accounts.configure_cluster(slow_cluster)
+    assert statuses == dict.fromkeys(routes, 404 if loses_matter else 401)
+    assert list_successes() == []
+    # Only a job can cache a context.
+    requests = ana.node.request_json("/v1/cluster")["requests"]
+    assert [request for request in requests if request["created_unix_ms"] >= start_unix_ms] == []
 
 
 def test_no_route_starts_a_change_whose_client_has_gone(start_cluster):

@@ -537,3 +537,6 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The credential names of a person whom 0.3.0 purged stayed in the stores](purged-credential-names-stayed.md)
 - [`sync` stored Word's previous version, and two first syncs created two matters](sync-stored-old-versions-and-two-matters.md)
 - [Compare and Ask showed two files under one name](page-omitted-a-files-path.md)
+- [The personal copy of `upload_and_poll` could only be deleted with the matter's](own-copy-could-not-be-deleted.md)
+- [A session from a clock that was ahead outlasted its lifetime](session-of-a-clock-that-was-ahead.md)
+- [`sync --watch` exited if it started during an outage](watcher-exited-at-its-start.md)

@@ -7,7 +7,7 @@ import time
 import urllib.parse
 
 import pytest
-from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events, create_openai_client
 from audit_support import list_entries, select_fields, wait_for_entries
 from library_support import LibraryUser, build_file_question
 from local_cluster import wait_until
@@ -132,3 +132,14 @@ def test_question_that_is_closed_before_its_first_token_is_logged(ana):
         return {entry["target_id"] for entry in entries}
 
     wait_until(lambda: stored_ids <= list_logged_ids())
+
+
+def test_deletion_of_the_own_copy_keeps_the_matters_and_names_no_matter(ana):
+    matter_id = ana.create_matter()
+    files = create_openai_client(ana.node, ana.api_key).vector_stores.files
+    file_id = files.upload_and_poll(vector_store_id=matter_id, file=("a.txt", b"Rent")).id
+    ana.request_json("DELETE", f"/v1/me/files/{file_id}")
+    assert wait_for_names(ana, "file.delete") == [(None, "a.txt")]
+    ana.request_json("DELETE", f"/v1/me/files/{file_id}", None, 404)
+    assert (ana.list_file_ids(None), ana.list_file_ids(matter_id)) == (set(), {file_id})
+    assert ana.request_json("GET", f"/v1/files/{file_id}/text")["text"] == "Rent"

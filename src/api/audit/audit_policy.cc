@@ -87,6 +87,7 @@ PolicyTable BuildPolicyTable() {
       {"POST /v1/files", {kChange, "file.add"}},
       {"GET /v1/files/{id}", {}},
       {"DELETE /v1/files/{id}", {kChange, "file.delete"}},
+      {"DELETE /v1/me/files/{id}", {kChange, "file.delete"}},
       {"GET /v1/files/{id}/content", {kExport, "file.download"}},
       {"GET /v1/files/{id}/text", {kRead, "file.read"}},
       {"GET /v1/files/{id}/pages/{child_id}", {kRead, "file.read"}},

@@ -133,11 +133,13 @@ Awaitable<void> RequestAudit::LogStart() {
 
 void RequestAudit::ResolveChangeNames(Library& library) {
   const AuditLog::NameResolver resolve_names = BuildNameResolver(context_);
-  const bool deletes_all_copies = policy_.action == "file.delete" && context_.child_id.empty();
+  const bool lacks_matter_id = policy_.action == "file.delete" && context_.child_id.empty();
   resolve_names(entries_.front());
-  if (!deletes_all_copies) return;
+  if (!lacks_matter_id) return;
   const std::vector<std::string> owner_ids =
-      ListDeletedCopyOwners(library, GetLibraryUser(context_), context_.id);
+      route_.path_pattern == "/v1/me/files/{id}"
+          ? std::vector{context_.principal.id}
+          : ListDeletedCopyOwners(library, GetLibraryUser(context_), context_.id);
   if (owner_ids.empty()) return;
   const AuditEntry resolved = std::exchange(entries_, {}).front();
   for (const std::string& owner_id : owner_ids) {

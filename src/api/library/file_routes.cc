@@ -104,6 +104,19 @@ ApiResult<HttpResponse> DeleteFile(RequestContext& context, Library& library) {
                             {"remaining_vector_store_ids", owners.read_only_ids}});
 }
 
+// It has a path of its own, because release 0.3.0 would ignore a parameter of DeleteFile.
+ApiResult<HttpResponse> DeleteOwnCopy(RequestContext& context, Library& library) {
+  const LibraryUser user = GetLibraryUser(context);
+  SEQSPLIT_ASSIGN_OR_RETURN(const FileTable table, library.ListOwnFiles(user));
+  // As above, the error has to be confirmed.
+  SEQSPLIT_RETURN_IF_ERROR(
+      table.files.contains(context.id)
+          ? library.DeleteFile(user, user.person_id, context.id)
+          : library.GetClient().ChangeRegistry(
+                user.check_access, [](const RegistryReader&) { return MakeUnknownFileError(); }));
+  return BuildJsonResponse({{"id", context.id}, {"object", "file"}, {"deleted", true}});
+}
+
 // Sends the file's original bytes, or its text with the ranges.
 RouteResult SendFile(bool sends_text, RequestContext& context) {
   const auto find_file = [&](Library& library) -> ApiResult<FileInfo> {
@@ -162,6 +175,7 @@ std::vector<Route> BuildFileRoutes() {
           BuildLibraryRoute("GET", "/v1/files", ListFiles),
           BuildLibraryRoute("GET", "/v1/files/{id}", RetrieveFile),
           BuildLibraryRoute("DELETE", "/v1/files/{id}", DeleteFile),
+          BuildLibraryRoute("DELETE", "/v1/me/files/{id}", DeleteOwnCopy),
           {"GET", "/v1/files/{id}/content", Access::kUser, std::bind_front(SendFile, false)},
           {"GET", "/v1/files/{id}/text", Access::kUser, std::bind_front(SendFile, true)},
           {"GET", "/v1/files/{id}/pages/{child_id}", Access::kUser, SendPageImage}};

@@ -1,7 +1,9 @@
 """The README's known issues of admission and moves, in the simulated office with the 8B model."""
 
+import subprocess
+
 from known_issues import check_known_issue, mark_known_issue
-from recovery.test_simulated_office import run_scenario
+from recovery.test_simulated_office import SIMULATOR_PATH, run_scenario
 
 
 @mark_known_issue("a repeat keeps its admission, although the failover has used its slack")
@@ -54,3 +56,21 @@ def test_two_floors_with_a_slow_uplink_answer_5000_requests_an_hour():
         "wait 40",
     )
     check_known_issue(metrics["on_time"] >= 38, metrics)
+
+
+@mark_known_issue("no node reports that relayed chunks wait in a parent's queue", is_strict=False)
+def test_overloaded_workers_report_no_stall(tmp_path):
+    path = tmp_path / "overload.scenario"
+    commands = [
+        "cluster firm machines=3 lent=12 uplink_mbit=100",
+        "wait 30",
+        "traffic a count=10 interval_s=1 tokens=8000 answer=50 deadline_s=200",
+        "traffic b count=30 interval_s=2 is_random=1 tokens=1500 answer=50",
+        "wait 60",
+    ]
+    path.write_text("\n".join(commands))
+    command = [SIMULATOR_PATH, "--verbose", "--seed", "2", "--scenario", path]
+    log = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    assert b"FAILED" not in log
+    stall_count = log.count(b": no chunk arrives\n")
+    check_known_issue(stall_count == 0, f"{stall_count} jobs stalled")

@@ -102,6 +102,7 @@ bool WorkerFilter::FilterMessageToWorker(const NodeId& source, Message& message)
     case Message::kSpanSubscription:
     case Message::kSpanUnsubscription:
     case Message::kSpanAbsence:
+    case Message::kSpanDelay:
     case Message::kSpanChunk:
       return true;
     default:
@@ -132,6 +133,7 @@ bool WorkerFilter::FilterMessageFromWorker(const NodeId& destination, Message& m
     case Message::kSpanSubscription:
     case Message::kSpanUnsubscription:
     case Message::kSpanAbsence:
+    case Message::kSpanDelay:
     case Message::kSpanChunk:
       return true;
     default:

@@ -88,8 +88,14 @@ TEST_F(WorkerFilterTest, WorkerWithoutAJobCanSendOnlyReportsAndSpans) {
       names.insert(descriptor->field(index)->name());
   }
   EXPECT_THAT(names, ElementsAre("cache_update", "holdings_reply", "job_report", "span_absence",
-                                 "span_chunk", "span_subscription", "span_unsubscription",
-                                 "standby_status", "standby_update"));
+                                 "span_chunk", "span_delay", "span_subscription",
+                                 "span_unsubscription", "standby_status", "standby_update"));
+}
+
+TEST_F(WorkerFilterTest, WorkerLearnsThatItsInputIsDelayed) {
+  wire::SessionMessage message;
+  message.mutable_span_delay();
+  EXPECT_TRUE(filter_.FilterMessageToWorker("other", message));
 }
 
 TEST_F(WorkerFilterTest, OnlyTheOwnerOfAJobDeliversItsTokens) {

@@ -540,3 +540,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The personal copy of `upload_and_poll` could only be deleted with the matter's](own-copy-could-not-be-deleted.md)
 - [A session from a clock that was ahead outlasted its lifetime](session-of-a-clock-that-was-ahead.md)
 - [`sync --watch` exited if it started during an outage](watcher-exited-at-its-start.md)
+- [Jobs with workers were planned again without a fault](jobs-replanned-without-a-fault.md)
+- [The planner predicted a gain from a kernel that has none](plain-kernel-was-predicted-to-gain.md)

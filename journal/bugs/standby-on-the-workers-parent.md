@@ -10,4 +10,4 @@
 
 **Cost.** The copy crosses the parent's link twice.
 
-**Test.** `test_no_single_crash_makes_a_workers_session_recompute_its_prompt`.
+**Test.** `test_no_single_crash_makes_a_workers_session_recompute_its_prompt`. The tester's script was run twice on a busy host, and both times the worker owned too few sessions for its check.

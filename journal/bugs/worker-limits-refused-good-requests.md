@@ -12,5 +12,5 @@
 
 **Cost.** In those five minutes, a prompt that fits nowhere gets 503 instead of 413.
 
-**Tests.** `tests/workers/test_worker_limits.py` and `test_prompt_that_needs_an_absent_worker_can_be_retried`.
+**Tests.** `tests/workers/test_worker_limits.py`, `SchedulerTest.RemembersAWorkerThatWasAttachedForOneTick` and `test_prompt_that_needs_an_absent_worker_can_be_retried`.
 The survey's test in `test_zones.py` has its first form again too, without restarts and with its bound on the rate. It passed 11 of 11 runs at a host load of over 60, with no change to the survey.

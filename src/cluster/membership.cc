@@ -74,6 +74,7 @@ Membership::Membership(CoreContext& context, MembershipSettings settings)
   *report_.mutable_zones() = settings.zones;
   report_.set_thread_count(settings.thread_count);
   report_.set_interleaves_decode(settings.interleaves_decode);
+  report_.set_has_plain_seven_bit_kernel(settings.has_plain_seven_bit_kernel);
   report_.set_send_bits_per_second(settings.send_bits_per_second);
   report_.set_receive_bits_per_second(settings.receive_bits_per_second);
   report_.set_memory_budget_bytes(settings.memory_budget_bytes);

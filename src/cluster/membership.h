@@ -35,6 +35,7 @@ struct MembershipSettings {
   wire::NodeZones zones;
   int thread_count = 1;
   bool interleaves_decode = false;
+  bool has_plain_seven_bit_kernel = false;
   int64_t memory_budget_bytes = 0;
   double memory_bytes_per_second = 0;
   // The values until the first measurement of each.

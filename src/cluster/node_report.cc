@@ -42,6 +42,7 @@ void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_repo
   view.number_rule_version = report.number_rule_version();
   view.thread_count = report.thread_count();
   view.interleaves_decode = report.interleaves_decode();
+  view.has_plain_seven_bit_kernel = report.has_plain_seven_bit_kernel();
   view.operations_per_second = SanitizeRate(report.operations_per_second());
   view.slow_prefill_count = report.slow_prefill_count();
   view.memory_bytes_per_second = SanitizeRate(report.memory_bytes_per_second());

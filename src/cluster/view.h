@@ -82,7 +82,8 @@ struct NodeView {
   double memory_bytes_per_second = 0;
   // How many times the time that these rates imply its recent decode steps took.
   double decode_time_factor = 1;
-  bool interleaves_decode = false;  // See kInterleavedShareFactor.
+  bool interleaves_decode = false;          // See kInterleavedShareFactor.
+  bool has_plain_seven_bit_kernel = false;  // Its 7-bit rows take as long as 8-bit rows.
   // The rates of its link to the network, and its round-trip time from this node.
   double send_bits_per_second = 0;
   double receive_bits_per_second = 0;

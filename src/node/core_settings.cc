@@ -112,6 +112,7 @@ Result<CoreSettings> BuildCoreSettings(const NodeSettings& settings, const NodeA
       MeasureComputeRates(*assets.model, Planner(core.planner), settings.thread_count));
   membership.operations_per_second = rates.operations_per_second;
   membership.memory_bytes_per_second = rates.memory_bytes_per_second;
+  membership.has_plain_seven_bit_kernel = rates.has_plain_seven_bit_kernel;
   spdlog::info("{} threads prefill at {:.2f} TOP/s and read {:.0f} GB/s; memory budget {} MB",
                settings.thread_count, rates.operations_per_second / 1e12,
                rates.memory_bytes_per_second / 1e9, membership.memory_budget_bytes >> 20);

@@ -42,6 +42,7 @@ struct Strategy {
   Workload workload;
   std::vector<TokenRange> seven_bit_ranges;
   std::optional<CostModel> seven_bit_cost_model;  // If set, `workload` points to it.
+  std::vector<NodeCapacity> seven_bit_nodes;      // If not empty, it replaces PlanSearch::nodes_.
 };
 
 struct Candidate {
@@ -172,6 +173,22 @@ class PlanSearch {
     }
     strategy.workload.cost_model = &strategy.seven_bit_cost_model.emplace(
         strategy.option->cost_model, strategy.seven_bit_ranges);
+    // The cost model counts fewer operations for 7-bit rows, which the plain kernel does not save.
+    const auto is_plain = [](const NodeCapacity& node) {
+      return node.view->has_plain_seven_bit_kernel;
+    };
+    if (std::ranges::none_of(nodes_, is_plain)) return;
+    // A task of a split prompt has about this share of attention, which saves nothing anywhere.
+    const int task_token_count = std::max<int>(computed.GetLength() / std::ssize(nodes_), 1);
+    const TaskExtent task = {{computed.end - task_token_count, computed.end},
+                             computed.end - task_token_count};
+    const double rate_factor = strategy.workload.cost_model->CountOperations(task) /
+                               strategy.option->cost_model.CountOperations(task);
+    strategy.seven_bit_nodes = {nodes_.begin(), nodes_.end()};
+    for (std::vector<NodeCapacity>* nodes : {&strategy.nodes, &strategy.seven_bit_nodes}) {
+      for (NodeCapacity& node : *nodes)
+        node.operations_per_second *= is_plain(node) ? rate_factor : 1;
+    }
   }
 
   void AddStrategy(const CompressionOption& option, std::span<const TokenRange> closed_slices,
@@ -361,7 +378,7 @@ class PlanSearch {
     const Strategy& strategy = *candidate.strategy;
     return {plan,
             *strategy.workload.cost_model,
-            nodes_,
+            strategy.seven_bit_nodes.empty() ? nodes_ : strategy.seven_bit_nodes,
             strategy.held_spans,
             candidate.layout,
             strategy.workload.answer_token_count};

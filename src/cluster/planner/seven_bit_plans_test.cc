@@ -52,6 +52,20 @@ TEST_F(SevenBitPlansTest, DocumentAfterTheFirstBlockGetsSevenBitsAndFinishesSoon
   }
 }
 
+TEST_F(SevenBitPlansTest, NodesWithThePlainKernelArePredictedToSaveNothing) {
+  for (const int node_count : {1, 3}) {
+    view_ = MakeOffice(node_count);
+    request_.document_ranges.clear();
+    const Duration eight_bit_time = ProposePlan().predicted_first_token_time;
+    request_.document_ranges = {{10, 11900}};
+    const Duration seven_bit_time = ProposePlan().predicted_first_token_time;
+    view_.nodes.begin()->second.has_plain_seven_bit_kernel = true;
+    EXPECT_GT(ProposePlan().predicted_first_token_time, 1.02 * seven_bit_time);
+    for (auto& [id, node] : view_.nodes) node.has_plain_seven_bit_kernel = true;
+    EXPECT_NEAR(1.0 * ProposePlan().predicted_first_token_time / eight_bit_time, 1, 0.02);
+  }
+}
+
 TEST_F(SevenBitPlansTest, AccuracyFloorAlsoAppliesToOneSlice) {
   view_ = MakeOffice(1);
   const Plan seven_bit_plan = ProposePlan().plan;

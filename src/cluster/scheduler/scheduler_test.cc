@@ -41,6 +41,20 @@ TEST_F(SchedulerTest, RefusesABurstBeforeHeartbeatsReportIt) {
   EXPECT_GT(reply.refusal().retry_after_us(), 0);
 }
 
+TEST_F(SchedulerTest, RemembersAWorkerThatWasAttachedForOneTick) {
+  NodeView worker = view_.nodes.at("n0");
+  worker.stores_records = false;
+  worker.parent = "n0";
+  for (auto& [id, node] : view_.nodes) node.memory_budget_bytes = 1 << 20;
+  scheduler_.HandleTick();
+  ASSERT_FALSE(RequestPlan("alice").refusal().fits_absent_worker());
+  core_.now += kTickInterval;
+  view_.nodes["laptop@1"] = worker;
+  scheduler_.HandleTick();
+  view_.nodes.erase("laptop@1");
+  EXPECT_TRUE(RequestPlan("alice").refusal().fits_absent_worker());
+}
+
 TEST_F(SchedulerTest, LeavesRoomForAnotherPersonDuringOneKeysBurst) {
   ASSERT_TRUE(RequestPlan("bob").has_proposal());
   core_.now += std::chrono::seconds(30);

@@ -273,7 +273,9 @@ std::optional<PrefillSample> WorkerJob::HandleLayer(const LayerCompleted& event)
     progress.set_finish_us((context_.GetTime() - start_time_).count());
     SendReport();
   }
-  const double operation_count = context_.planner.CountOperations(plan_, range);
+  Plan counted_plan = plan_;
+  if (context_.GetSelf().has_plain_seven_bit_kernel) counted_plan.seven_bit_ranges.clear();
+  const double operation_count = context_.planner.CountOperations(counted_plan, range);
   const double fixed_operation_count =
       context_.planner.CountOperations(plan_, {range.begin, range.begin + 1});
   if (fixed_operation_count > kMaxFixedOperationShare * operation_count ||

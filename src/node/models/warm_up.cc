@@ -61,14 +61,16 @@ Result<ComputeRates> MeasureComputeRates(const Model& model, const Planner& plan
   const double seconds =
       1e-6 * times_us.at((times_us.size() - 1) / 2) * std::max(shape.layer_count - 1, 1);
   ThreadPool pool(thread_count);
+  bool has_plain_kernel = false;
   if (shape.hidden_size >= kMinSevenBitHiddenSize) {
     const SevenBitChoice choice = SelectFastestSevenBitKernel(pool);
     spdlog::info("7-bit rows use the {} kernel, at {:.2f} times the rate of 8-bit rows",
                  choice.kernel_name, choice.speedup);
+    has_plain_kernel = choice.kernel_name == "plain";
   }
   return ComputeRates{
       planner.CountOperations(DecodePlan(task.header->plan()), task.range) / seconds,
-      MeasureMemoryBandwidth(pool)};
+      MeasureMemoryBandwidth(pool), has_plain_kernel};
 }
 
 }  // namespace seqsplit

@@ -11,6 +11,7 @@ namespace seqsplit {
 struct ComputeRates {
   double operations_per_second = 0;  // In the unit of Planner::CountOperations.
   double memory_bytes_per_second = 0;
+  bool has_plain_seven_bit_kernel = false;
 };
 
 // Times a short prefill and a memory scan, and blocks meanwhile. The prefill rate is corrected to

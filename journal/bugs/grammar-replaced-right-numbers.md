@@ -42,8 +42,9 @@ Wrong answers of Granite 3.3 2B, greedy, for 72 model-written prompts in nine la
 |---|---|
 | "In JSON, 1.975,50 is 1975.50."; only the values; a sentence about the separators | 7, 4 and 5 of 48 wrong, against 0. The first also gave 3400000 for an amount in millions |
 | The values without the short sentence | 12 wrong, against 2 |
+| Any accent, or "de" and "von", as evidence of the language | A bond's price in "Société Générale 101.250" was stated as 101250. Names no longer count |
 | The first 16 values of a longer list | The model copied a stated value for an unstated one. A longer list now gets none |
-| The values for a tool, in its description or after the question, in eight wordings | 8 to 11 wrong, against 12, but right unit prices and millions became wrong. Tools keep the short sentence |
+| The values for a tool, in its description or after the question, in eight wordings | 8 to 11 wrong, against 12, but right unit prices and millions became wrong. Tools keep the short sentence, and have 11 of 72 wrong |
 
 **Cost.** About 20 prompt tokens for each number. One answer for "7.250.000,00 €" in millions became wrong. Mexican Spanish has a decimal point, so its "2.375" is stated as 2375, unless the text also has a number such as 1,250.75.
 

@@ -97,18 +97,21 @@ bool IsInDecimalCommaLanguage(std::string_view sentence) {
   static const std::set<std::string_view> kEnglishWords = {"The", "the",  "and",   "are",  "at",
                                                            "by",  "from", "shall", "that", "this",
                                                            "to",  "with", "What"};
-  // A name can have such a word with a capital, as in "Los Angeles".
+  // Omits the particles of names, such as "de" and "von", and English homographs such as "die".
   static const std::set<std::string_view> kOtherWords = {
-      "Das", "Der", "Het", "af",  "con",  "das", "de", "del", "dem", "den", "der",
-      "di",  "die", "een", "ein", "eine", "el",  "er", "es",  "hat", "het", "il",
-      "ist", "la",  "mit", "og",  "sind", "tem", "um", "uma", "una", "und", "von"};
+      "Das",  "Der",  "Het", "af",    "auf", "che", "das",  "dem",  "een", "ein",  "eine",
+      "er",   "es",   "hat", "heeft", "het", "il",  "ist",  "mit",  "og",  "para", "por",
+      "sind", "sono", "tem", "uma",   "una", "und", "voor", "wird", "zijn"};
   bool has_other_word = false;
   for (std::string_view rest = sentence; !rest.empty();) {
     const std::string_view word = rest.substr(0, rest.find_first_of(" \t\"(>"));
     rest.remove_prefix(std::min(word.size() + 1, rest.size()));
     if (kEnglishWords.contains(word)) return false;
+    // A capitalized word can be a name beside a decimal number, as in "Nestlé 98.125".
+    const bool is_lower_case = word >= "a" && (word < "{" || word >= "à");
     const bool has_accent = word.contains('\xC3') && !word.contains("×") && !word.contains("÷");
-    has_other_word |= has_accent || kOtherWords.contains(word);
+    has_other_word |=
+        (has_accent && (is_lower_case || sentence.contains("m²"))) || kOtherWords.contains(word);
   }
   return has_other_word;
 }

@@ -33,6 +33,8 @@ TEST(NumberInstructionTest, StatesTheValueOfEachNumberWhosePointsSeparateGroups)
            {"1.975.000", {1975000}},
            {"1.250 € und 80,50 €", {1250}},
            {"Die Fläche beträgt 1.250 m².", {1250}},
+           {"Nutzfläche: 2.115 m²", {2115}},
+           {"Se entregarán 12.000 unidades.", {12000}},
            {"1.975% of 1.975,50 €", {1975.5}}}) {
     EXPECT_EQ(ListStatedValues(content), expected) << content;
   }
@@ -42,7 +44,8 @@ TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
   for (const char* content :
        {"Acme,4.125,36", "rate,months\n4.125,36", "[4.125,36]", "[4.125,4.250,4.375]",
         "48.137,11.575", "EUR 1.085 for a dollar", "EUR 1.085 per pound, and a fee of 80,50 €",
-        "0.125 € und 80,50 €", "The parcel has 2.375 acres.", "Der Server ist 192.168.100.200"}) {
+        "0.125 € und 80,50 €", "The parcel has 2.375 acres.", "| Société Générale | 101.250 |",
+        "Banco de Chile 98.125", "Punch die: Ø 1.250 in", "Der Server ist 192.168.100.200"}) {
     EXPECT_EQ(ListStatedValues(content), std::vector<double>()) << content;
   }
 }

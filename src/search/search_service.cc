@@ -82,8 +82,29 @@ int64_t SearchService::GetIndexBytes() const { return index_->GetByteCount(); }
 
 bool SearchService::IsIndexFull() const { return index_->IsFull(); }
 
+// A file that is gone can have been replaced, so the search then starts again with the current
+// ones.
 Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Selector* selector) {
-  SearchResult result;
+  constexpr int kMaxReadCount = 4;
+  const auto deadline = std::chrono::steady_clock::now() + query.index_timeout;
+  for (int read_count = 0;;) {
+    SearchResult result;
+    SEQSPLIT_ASSIGN_OR_RETURN(FileList files, SelectFiles(query, result));
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool are_files_current, WaitForIndex(files, deadline));
+    if (!are_files_current) continue;
+    search_slots_.acquire();
+    const std::shared_ptr<void> slot(nullptr, [this](void*) { search_slots_.release(); });
+    SEQSPLIT_RETURN_IF_ERROR(ListHits(std::move(files), query, selector != nullptr, result));
+    if (!ReadPassages(result) && ++read_count < kMaxReadCount) continue;
+    if (selector != nullptr && !result.hits.empty()) RerankHits(*selector, query, result.hits);
+    std::erase_if(result.hits, [&](const SearchHit& hit) { return hit.score < query.min_score; });
+    result.hits.resize(std::min(result.hits.size(), query.max_hit_count));
+    return result;
+  }
+}
+
+Result<SearchService::FileList> SearchService::SelectFiles(const SearchQuery& query,
+                                                           SearchResult& result) {
   FileList files;
   for (const std::string& matter_id : query.matter_ids) {
     SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable,
@@ -99,10 +120,11 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
   const auto lacks_text = [](const auto& file) { return file->text_byte_count == 0; };
   std::ranges::copy_if(files, std::back_inserter(result.unsearched_files), lacks_text);
   std::erase_if(files, lacks_text);
-  SEQSPLIT_RETURN_IF_ERROR(WaitForIndex(files, query.index_timeout));
+  return files;
+}
 
-  search_slots_.acquire();
-  const std::shared_ptr<void> slot(nullptr, [this](void*) { search_slots_.release(); });
+Status SearchService::ListHits(FileList files, const SearchQuery& query, bool uses_encoder,
+                               SearchResult& result) {
   FileList searched_files;
   std::vector<std::shared_ptr<const IndexedFile>> indexed_files;
   for (auto& file : files) {
@@ -115,22 +137,17 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
     searched_files.push_back(std::move(file));
   }
   result.unindexed_file_count = files.size() - searched_files.size();
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto matches,
-                            ListCandidates(indexed_files, query, selector != nullptr));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto matches, ListCandidates(indexed_files, query, uses_encoder));
   for (const TermMatch& match : matches) {
     const IndexedPassage& passage = indexed_files[match.file_index]->passages[match.passage_index];
     result.hits.push_back(
         {searched_files[match.file_index], passage.begin, passage.end, match.score});
   }
-  ReadPassages(result);
-  if (selector != nullptr && !result.hits.empty()) RerankHits(*selector, query, result.hits);
-  std::erase_if(result.hits, [&](const SearchHit& hit) { return hit.score < query.min_score; });
-  result.hits.resize(std::min(result.hits.size(), query.max_hit_count));
-  return result;
+  return {};
 }
 
-Status SearchService::WaitForIndex(FileList& files, std::chrono::milliseconds timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+Result<bool> SearchService::WaitForIndex(FileList& files,
+                                         std::chrono::steady_clock::time_point deadline) {
   std::shared_ptr<void> priority;
   while (true) {
     std::set<std::string> matter_ids;
@@ -139,27 +156,25 @@ Status SearchService::WaitForIndex(FileList& files, std::chrono::milliseconds ti
         matter_ids.insert(file->owner_id);
     }
     if (matter_ids.empty() || index_->IsFull() || std::chrono::steady_clock::now() >= deadline)
-      return {};
+      return true;
     if (priority.use_count() == 0) priority = index_->PrioritizeMatters(matter_ids);
     std::this_thread::sleep_for(kIndexPollInterval);
     for (const std::string& matter_id : matter_ids) {
       SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable,
                                 library_->ListReachableFiles(matter_id));
-      std::erase_if(files, [&](const auto& file) {
-        if (!reachable.is_complete || file->owner_id != matter_id) return false;
+      for (auto& file : files) {
+        if (file->owner_id != matter_id) continue;
         const auto current = reachable.table->files.find(file->id);
-        return current == reachable.table->files.end() || current->second->text_byte_count == 0;
-      });
-      for (auto& file : files) {  // It can have been renamed.
-        if (const auto found = reachable.table->files.find(file->id);
-            file->owner_id == matter_id && found != reachable.table->files.end())
-          file = found->second;
+        const bool is_listed = current != reachable.table->files.end();
+        if (reachable.is_complete && (!is_listed || current->second->text_byte_count == 0))
+          return false;
+        if (is_listed) file = current->second;  // It can have been renamed.
       }
     }
   }
 }
 
-void SearchService::ReadPassages(SearchResult& result) {
+bool SearchService::ReadPassages(SearchResult& result) {
   FileList files;
   size_t max_text_bytes = 1;
   for (const SearchHit& hit : result.hits) {
@@ -168,10 +183,12 @@ void SearchService::ReadPassages(SearchResult& result) {
   }
   std::atomic<size_t> next_index = 0;
   std::atomic<bool> has_failed = false;
+  std::atomic<bool> are_files_current = true;
   const auto read_files = [&] {
     for (size_t index = next_index++; index < files.size(); index = next_index++) {
       const Result<FileText> text = library_->ReadText(*files[index]);
       if (!text && text.error().code != ErrorCode::kNotFound) has_failed = true;
+      if (!text && text.error().code == ErrorCode::kNotFound) are_files_current = false;
       for (SearchHit& hit : result.hits) {
         if (hit.file != files[index] || !text || hit.end > text->text.size()) continue;
         hit.text = text->text.substr(hit.begin, hit.end - hit.begin);
@@ -190,6 +207,7 @@ void SearchService::ReadPassages(SearchResult& result) {
   for (std::future<void>& thread : threads) thread.get();
   result.has_unreachable_files |= has_failed;
   std::erase_if(result.hits, [](const SearchHit& hit) { return hit.text.empty(); });
+  return are_files_current;
 }
 
 }  // namespace seqsplit

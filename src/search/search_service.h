@@ -63,10 +63,15 @@ class SearchService {
  private:
   using FileList = std::vector<std::shared_ptr<const FileInfo>>;
 
-  // Removes those of `files` that are deleted during the wait.
-  Status WaitForIndex(FileList& files, std::chrono::milliseconds timeout);
-  // Sets the text and the page of each hit, and removes those whose file cannot be read.
-  void ReadPassages(SearchResult& result);
+  // Returns the query's files that have text, and adds the others to `result`.
+  Result<FileList> SelectFiles(const SearchQuery& query, SearchResult& result);
+  // Returns false as soon as one of `files` is deleted or has lost its text.
+  Result<bool> WaitForIndex(FileList& files, std::chrono::steady_clock::time_point deadline);
+  Status ListHits(FileList files, const SearchQuery& query, bool uses_encoder,
+                  SearchResult& result);
+  // Sets the text and the page of each hit, and removes those whose file cannot be read. Returns
+  // false if one of those is deleted.
+  bool ReadPassages(SearchResult& result);
 
   std::shared_ptr<LibraryReader> library_;
   std::unique_ptr<LibraryIndex> index_;

@@ -37,21 +37,28 @@ void WriteLegacyRetention(ReplicationContext& context, int64_t period_ms) {
 
 }  // namespace
 
-// The period that ends counts too. It covers the records of nodes that had not learned it yet.
-std::optional<wire::CatalogEntry> BuildRetentionLimit(const ReplicationContext& context,
-                                                      const wire::CatalogEntry& setting) {
-  if (setting.key() != kRetentionSettingKey) return std::nullopt;
-  int64_t period_ms = DecodeRetentionMs(setting.value());
-  if (const wire::CatalogEntry* previous = FindAdminSetting(context.catalog))
-    period_ms = std::min(period_ms, DecodeRetentionMs(previous->value()));
-  wire::CatalogEntry limit;
-  limit.set_kind(wire::CatalogEntry::RETENTION_LIMIT);
-  // ClusterClock orders the limits by the first number.
-  limit.set_key(fmt::format("{}/{}", setting.version(), period_ms));
-  // After a restore, the version of `setting` is no cluster time; see RaiseRegistryVersions.
-  limit.set_version(context.clock.GetTimeMs());
-  limit.set_retention_ms(period_ms == kNoExpiryTimeMs ? 0 : period_ms);
-  return limit;
+Catalog::Entries BuildRetentionLimits(const ReplicationContext& context,
+                                      const wire::CatalogEntry& setting) {
+  Catalog::Entries limits;
+  if (setting.key() != kRetentionSettingKey) return limits;
+  const auto add_limit = [&](int64_t setting_version, int64_t period_ms) {
+    wire::CatalogEntry& limit = *limits.Add();
+    limit.set_kind(wire::CatalogEntry::RETENTION_LIMIT);
+    // ClusterClock orders the limits by the first number.
+    limit.set_key(fmt::format("{}/{}", setting_version, period_ms));
+    // After a restore, the version of `setting` is no cluster time; see RaiseRegistryVersions.
+    limit.set_version(context.clock.GetTimeMs());
+    limit.set_retention_ms(period_ms == kNoExpiryTimeMs ? 0 : period_ms);
+  };
+  const int64_t period_ms = DecodeRetentionMs(setting.value());
+  add_limit(setting.version(), period_ms);
+  // The period that ends covers the records of nodes that had not learned it yet. It must not cover
+  // those with a later setting version, which another cluster can have created under another
+  // period.
+  const wire::CatalogEntry* previous = FindAdminSetting(context.catalog);
+  if (previous != nullptr && DecodeRetentionMs(previous->value()) < period_ms)
+    add_limit(previous->version() + 1, DecodeRetentionMs(previous->value()));
+  return limits;
 }
 
 void AnnounceLegacyRetention(ReplicationContext& context, const ReplicationSettings& settings) {

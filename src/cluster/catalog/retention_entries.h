@@ -10,10 +10,10 @@
 
 namespace seqsplit {
 
-// Returns the RETENTION_LIMIT that goes with an admin's write of `setting`, unless that is another
-// setting.
-std::optional<wire::CatalogEntry> BuildRetentionLimit(const ReplicationContext& context,
-                                                      const wire::CatalogEntry& setting);
+// Returns the RETENTION_LIMIT entries that go with an admin's write of `setting`, unless that is
+// another setting.
+Catalog::Entries BuildRetentionLimits(const ReplicationContext& context,
+                                      const wire::CatalogEntry& setting);
 
 // Writes the UPGRADE_RETENTION of this node, which is about to be upgraded, from its configuration.
 void AnnounceLegacyRetention(ReplicationContext& context, const ReplicationSettings& settings);

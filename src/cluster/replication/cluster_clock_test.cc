@@ -244,6 +244,16 @@ TEST(RetentionTest, LimitThatARestoreLostSparesLaterRecordsWithoutANewSetting) {
   EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
+TEST(RetentionTest, LongerPeriodAfterAMergedShortOneSparesLaterRecords) {
+  TestCluster cluster(2, 1h);
+  const auto lost_entries = RestoreWithout(cluster, [&] { WriteRetentionSetting(cluster, 10s); });
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  MergeCatalog(cluster, lost_entries);
+  WriteRetentionSetting(cluster, 2h);
+  cluster.RunFor(2s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(2));
+}
+
 TEST(RetentionTest, ShorterPeriodAfterARestoreCoversARecordFromDuringItsChange) {
   TestCluster cluster(5, 1h);
   RestartAsRestored(cluster, {0, 1, 2, 3, 4});

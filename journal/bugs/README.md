@@ -542,3 +542,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [`sync --watch` exited if it started during an outage](watcher-exited-at-its-start.md)
 - [Jobs with workers were planned again without a fault](jobs-replanned-without-a-fault.md)
 - [The planner predicted a gain from a kernel that has none](plain-kernel-was-predicted-to-gain.md)
+- [The library's locks delayed or refused changes](locks-delayed-library-edits.md)
+- [A longer retention period erased records in a restored cluster](longer-retention-erased-records.md)
+- [A read that overlapped a replacement had neither version](reads-missed-replaced-versions.md)
+- [A 503 said "Nothing was changed", and the change took effect](refusal-denied-a-stored-change.md)

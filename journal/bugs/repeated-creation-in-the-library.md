@@ -28,4 +28,4 @@ returning it could put two programs' files into one matter. The cost is that a r
 
 Nodes disagreed about an unconfirmed upload until their hourly reload. They now list the file of another node's lasting write again, at doubling intervals.
 
-Tests: `test_upload_that_is_repeated_while_its_node_is_paused_is_stored_once`, `test_upload_that_the_sdk_repeats_after_a_lost_reply_is_stored_once` and `test_matter_that_the_sdk_repeats_after_a_lost_reply_is_created_once`.
+Tests: `test_upload_that_a_crash_leaves_unannounced_is_listed_and_stored_once`, `test_upload_that_the_sdk_repeats_after_a_lost_reply_is_stored_once` and `test_matter_that_the_sdk_repeats_after_a_lost_reply_is_created_once`.

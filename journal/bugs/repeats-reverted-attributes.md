@@ -9,3 +9,9 @@
 **Cost.** A keyed upload or attachment of a file that the matter has writes a manifest although it changes nothing. The same key with other attributes counts as another request there, and gets no 422.
 
 **Tests.** `test_keyed_repeat_keeps_updated_attributes` and `test_repeated_upload_keeps_a_simultaneous_update`.
+
+## Simultaneous requests
+
+The load tester also attached one file twice at once, with and without attributes. Both blobs had the revision 0, so half of the files had no attributes. A copy with attributes now has the revision 1; a lock would cost each attachment two Paxos slots.
+Two overlapping batches with one key got two IDs, and now look for the key again under a lock.
+Tests: `test_attachment_keeps_the_attributes_of_a_simultaneous_one` and `test_overlapping_repeat_of_a_keyed_batch_gets_the_same_batch`.

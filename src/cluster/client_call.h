@@ -151,10 +151,17 @@ struct RegistryChange {
   bool is_ordered = false;
   // Removes a storage node at once, even if it can hold the last copy of a record.
   bool accepts_record_loss = false;
+  // False ends the change once a majority has it. Only later changes are then certain to see it.
+  bool awaits_leases = true;
   std::vector<DeleteCall> conversation_deletions;  // Each has a `conversation`.
   // Every node erases the cached contexts with one of these ResponseHeader::context_tags.
   std::vector<std::string> erased_context_tags;
 };
+
+// One of these ends the kUnavailable message of a change.
+inline constexpr std::string_view kUnchangedSuffix = " Nothing was changed.";
+inline constexpr std::string_view kUnconfirmedSuffix =
+    " The change is not confirmed, but can still take effect; repeat it.";
 
 // Begins the kUnavailable message of a removal that succeeds if it is repeated for long enough.
 inline constexpr std::string_view kRemovalPendingMessage = "The removal waits for record copies";

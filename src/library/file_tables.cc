@@ -173,33 +173,50 @@ Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
   const std::shared_ptr<OwnerState> state = stored_state;
   lock.unlock();
   const std::scoped_lock load_lock(state->load_mutex);
+  // A version that was replaced during a list can be missing from it, with its successor. The
+  // successor's log line precedes the erasure, so it is in the registry by now.
+  constexpr int kMaxPassCount = 10;
+  for (int pass_count = 1;; ++pass_count) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool can_lack_successors,
+                              UpdateTable(owner_id, *state, /*is_first_pass=*/pass_count == 1));
+    if (!can_lack_successors || pass_count == kMaxPassCount) break;
+    SEQSPLIT_RETURN_IF_ERROR(ApplyChangeLogs());
+  }
   lock.lock();
-  std::set<std::string> file_ids = std::exchange(state->changed_file_ids, {});
-  const bool reloads = std::exchange(state->needs_reload, false) ||
-                       IsReloadFaster(file_ids.size(), state->manifests.size()) ||
-                       state->IsOutdated();
-  if (!reloads && file_ids.empty()) return state->files;
+  return state->files;
+}
+
+Result<bool> FileTables::UpdateTable(const std::string& owner_id, OwnerState& state,
+                                     bool is_first_pass) {
+  std::unique_lock lock(mutex_);
+  std::set<std::string> file_ids = std::exchange(state.changed_file_ids, {});
+  const bool reloads = std::exchange(state.needs_reload, false) ||
+                       (is_first_pass && (IsReloadFaster(file_ids.size(), state.manifests.size()) ||
+                                          state.IsOutdated()));
+  if (!reloads && file_ids.empty()) return false;
   lock.unlock();
 
   if (reloads) {
     file_ids = {""};
-    state->manifests.clear();
+    state.manifests.clear();
   }
-  Result<ReachableFiles> files = ListChangedFiles(owner_id, file_ids, state->manifests);
+  Result<ReachableFiles> files = ListChangedFiles(owner_id, file_ids, state.manifests);
   lock.lock();
   if (!files) {
-    state->needs_reload = true;
-    return files;
+    state.needs_reload = true;
+    return std::unexpected(files.error());
   }
-  if (reloads) state->reload_time = Clock::now();
-  files->is_complete &= reloads || state->files.is_complete;
+  if (reloads) state.reload_time = Clock::now();
+  files->is_complete &= reloads || state.files.is_complete;
   if (files->is_complete) {
-    state->incomplete_since_time.reset();
-  } else if (!state->incomplete_since_time) {
-    state->incomplete_since_time = Clock::now();
+    state.incomplete_since_time.reset();
+  } else if (!state.incomplete_since_time) {
+    state.incomplete_since_time = Clock::now();
   }
-  if (state->files.table) RecordDeletedFiles(*state->files.table, *files->table);
-  return state->files = *files;
+  if (state.files.table) RecordDeletedFiles(*state.files.table, *files->table);
+  state.files = *files;
+  return std::ranges::any_of(file_ids,
+                             [&](const std::string& id) { return !state.manifests.contains(id); });
 }
 
 void FileTables::RecordDeletedFile(const std::string& owner_id, const std::string& file_id,

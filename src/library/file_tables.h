@@ -67,6 +67,8 @@ class FileTables {
                       const std::vector<FileLogLine>& log);
   void RecordDeletedFile(const std::string& owner_id, const std::string& file_id, int64_t unix_ms);
   void RecordDeletedFiles(const FileTable& previous, const FileTable& current);
+  // Needs `state.load_mutex`. Returns true if it has listed all files, or one that is gone.
+  Result<bool> UpdateTable(const std::string& owner_id, OwnerState& state, bool is_first_pass);
   // Lists the files with `file_ids` again, or adds all files for an empty ID.
   Result<ReachableFiles> ListChangedFiles(const std::string& owner_id,
                                           const std::set<std::string>& file_ids,

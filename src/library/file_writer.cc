@@ -50,6 +50,14 @@ RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std:
 
 }  // namespace
 
+Status MarkUnconfirmed(Status status) {
+  if (status || status.error().code != ErrorCode::kUnavailable) return status;
+  std::string& message = status.error().message;
+  if (message.ends_with(kUnchangedSuffix)) message.resize(message.size() - kUnchangedSuffix.size());
+  if (!message.ends_with(kUnconfirmedSuffix)) message += kUnconfirmedSuffix;
+  return status;
+}
+
 Status FileWriter::WriteFile(const LibraryUser& user, const FileInfo& file,
                              const std::function<Status()>& write_records) {
   const FileLogLine line{(file.manifest_id.empty() ? "" : kUpdateIdPrefix) + GenerateChangeId(),
@@ -68,8 +76,9 @@ Status FileWriter::WriteFile(const LibraryUser& user, const FileInfo& file,
         SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, line.owner_id));
         return RegistryChange{.writes = {BuildLogAppend(read_registry, key, {line}, SIZE_MAX)}};
       }));
-  SEQSPLIT_RETURN_IF_ERROR(write_records());
-  return FinishWrite(key, line);
+  Status status = write_records();
+  if (status) status = FinishWrite(key, line);
+  return MarkUnconfirmed(std::move(status));
 }
 
 Status FileWriter::FinishWrite(const std::string& write_log_key, const FileLogLine& line) {

@@ -8,6 +8,9 @@
 
 namespace seqsplit {
 
+// For the result of a later step of a change: a kUnavailable then says that it can take effect.
+Status MarkUnconfirmed(Status status);
+
 // Adds and deletes files, so that each is either listed by every node or erased, also after a
 // failure or a crash. Thread-safe.
 class FileWriter {

@@ -49,7 +49,8 @@ int64_t GetLibraryIdTime(const std::string& id) {
 
 Library::Library(ClusterService& service, std::string node_id)
     : client_(service),
-      writer_(client_, std::move(node_id)),
+      writer_(client_, node_id),
+      revisions_(client_, std::move(node_id)),
       maintenance_thread_(std::bind_front(&Library::RunMaintenance, this)) {}
 
 void Library::StopCalls() {
@@ -114,8 +115,12 @@ Result<FileInfo> Library::FindFile(const LibraryUser& user, const std::string& f
 Result<std::string> Library::ReadParts(const FileInfo& file,
                                        const std::vector<std::string>& part_ids) {
   Result<std::string> content = ReadBlobParts(client_, file, part_ids);
-  if (content || (content.error().code != ErrorCode::kNotFound &&
-                  content.error().code != ErrorCode::kDataCorrupt))
+  if (content) return content;
+  // With two nodes off, the read of an erased part fails with kUnavailable.
+  if (IsBlobDeleted(client_, file.owner_id, file.blob_id).value_or(false))
+    return MakeUnknownFileError();
+  if (content.error().code != ErrorCode::kNotFound &&
+      content.error().code != ErrorCode::kDataCorrupt)
     return content;
   const auto check_existence = [&]() -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests,
@@ -182,7 +187,8 @@ Result<FileInfo> Library::StoreCopy(const LibraryUser& user, const FileInfo& sou
                                     std::string_view bytes, const FileText& text) {
   copy.replaced_blob_ids.clear();
   copy.first_version_id.clear();
-  copy.revision = 0;
+  // Of two simultaneous copies, one with attributes prevails, as it would in either order.
+  copy.revision = copy.attributes_json == "{}" ? 0 : 1;
   return WriteBlob(user, std::move(copy), bytes, text, &source);
 }
 
@@ -204,8 +210,10 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   } else {
     SEQSPLIT_ASSIGN_OR_RETURN(table, ListFiles(file.owner_id));
   }
+  int64_t first_revision = 0;
   for (auto [item, end] = table->obsolete_files.equal_range(file.id); item != end; ++item)
-    file.revision = std::max(file.revision, item->second.file->revision + 1);
+    first_revision = std::max(first_revision, item->second.file->revision + 1);
+  file.revision += first_revision;
   file.first_attached_unix_ms = FindDeletedFileTime(file.owner_id, file.id).value_or(0);
   const FileInfo* unfinished = nullptr;
   const auto found = table->files.find(file.id);

@@ -144,7 +144,7 @@ class Library final : public LibraryReader {
   ClusterClient client_;
   FileTables tables_{client_};
   FileWriter writer_;
-  RevisionAllocator revisions_{client_};
+  RevisionAllocator revisions_;
   std::mutex listener_mutex_;
   std::list<std::function<void()>> listeners_;
   std::jthread maintenance_thread_;

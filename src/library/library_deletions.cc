@@ -134,7 +134,7 @@ Status Library::ReplaceBlobs(const LibraryUser& user, const std::vector<FileInfo
   }
   const FileInfo logged{
       .id = latest.id, .purpose = latest.purpose, .created_unix_ms = GetListTime(latest)};
-  return writer_.DeleteFiles(user, owner_id, {logged}, std::move(change));
+  return MarkUnconfirmed(writer_.DeleteFiles(user, owner_id, {logged}, std::move(change)));
 }
 
 Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_id,

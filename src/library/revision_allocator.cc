@@ -19,6 +19,7 @@ constexpr int64_t kCreationLockLifetimeMs = 3000;
 constexpr size_t kMaxLockCount = 256;
 constexpr std::chrono::seconds kWaitTimeout(20);
 constexpr std::chrono::milliseconds kLockPollInterval(20);
+constexpr std::chrono::milliseconds kStatusInterval(500);
 
 std::string ComputeDigest(const std::string& text) {
   return EncodeHex(ComputeSha256(text)).substr(0, 16);
@@ -37,9 +38,10 @@ struct RevisionAllocator::Lock {
   int64_t expiry_cluster_time_ms = 0;
   std::string file_id;  // These two are set by RunCreation.
   std::string variant;
+  std::string node_id;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Lock, revision, expiry_cluster_time_ms, file_id,
-                                              variant)
+                                              variant, node_id)
 };
 
 struct RevisionAllocator::OwnerEntry {
@@ -76,7 +78,8 @@ Result<RevisionAllocator::OwnerEntry> RevisionAllocator::ChangeEntry(
                           const RegistryReader& read_registry) -> Result<RegistryChange> {
     OwnerEntry entry = OwnerEntry::ParseValue(ReadExactValue(read_registry, key));
     SEQSPLIT_RETURN_IF_ERROR(change(entry));
-    return RegistryChange{.writes = {{key, json(entry).dump()}}, .is_ordered = true};
+    return RegistryChange{
+        .writes = {{key, json(entry).dump()}}, .is_ordered = true, .awaits_leases = false};
   };
   SEQSPLIT_ASSIGN_OR_RETURN(
       const ChangeApplied applied,
@@ -99,29 +102,51 @@ Result<RevisionAllocator::Lock> RevisionAllocator::AcquireLock(const std::string
                                                                int64_t min_revision,
                                                                const Lock& request) {
   const std::string key = kRevisionKeyPrefix + owner_id;
+  auto next_status_time = std::chrono::steady_clock::now() + kStatusInterval;
   for (const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
        std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kLockPollInterval)) {
     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
                               client_.RunCall<RegistryRead>(ReadRegistryCall{key}));
     const int64_t time_ms = read.cluster_time_ms;
-    if (OwnerEntry::ParseValue(FindExactValue(read.entries, key)).IsLocked(lock_key, time_ms))
-      continue;
-    const Result<OwnerEntry> changed = ChangeEntry(owner_id, [=](OwnerEntry& entry) -> Status {
-      if (entry.IsLocked(lock_key, time_ms)) return MakeError(ErrorCode::kBusy, "It is locked.");
-      entry.RaiseRevision(min_revision);
-      Lock& lock = entry.locks[lock_key];
-      if (lock.variant != request.variant) lock = request;
-      lock.revision = entry.revision;
-      lock.expiry_cluster_time_ms =
-          time_ms + (request.file_id.empty() ? kLockLifetimeMs : kCreationLockLifetimeMs);
-      entry.LimitLockCount(time_ms);
-      return {};
-    });
+    const OwnerEntry known = OwnerEntry::ParseValue(FindExactValue(read.entries, key));
+    int64_t abandoned_revision = 0;
+    if (known.IsLocked(lock_key, time_ms)) {
+      if (std::chrono::steady_clock::now() < next_status_time) continue;
+      next_status_time += kStatusInterval;
+      const Lock& held = known.locks.at(lock_key);
+      SEQSPLIT_ASSIGN_OR_RETURN(const bool is_abandoned, IsNodeMissing(held.node_id));
+      if (!is_abandoned) continue;
+      abandoned_revision = held.revision;
+    }
+    const Result<OwnerEntry> changed =
+        ChangeEntry(owner_id, [=, node_id = node_id_](OwnerEntry& entry) -> Status {
+          if (entry.IsLocked(lock_key, time_ms) &&
+              entry.locks[lock_key].revision != abandoned_revision)
+            return MakeError(ErrorCode::kBusy, "It is locked.");
+          entry.RaiseRevision(min_revision);
+          Lock& lock = entry.locks[lock_key];
+          if (lock.variant != request.variant) lock = request;
+          lock.revision = entry.revision;
+          lock.node_id = node_id;
+          lock.expiry_cluster_time_ms =
+              time_ms + (request.file_id.empty() ? kLockLifetimeMs : kCreationLockLifetimeMs);
+          entry.LimitLockCount(time_ms);
+          return {};
+        });
     if (changed) return changed->locks.at(lock_key);
     if (changed.error().code != ErrorCode::kBusy) return std::unexpected(changed.error());
   }
   return MakeWaitTimeoutError();
+}
+
+Result<bool> RevisionAllocator::IsNodeMissing(const std::string& node_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const StatusRead status,
+      client_.RunCall<StatusRead>(ReadStatusCall{.includes_requests = false}));
+  const json missing_nodes =
+      json::parse(status.json).value("/storage/missing_nodes"_json_pointer, json());
+  return std::ranges::count(missing_nodes, json(node_id)) > 0;
 }
 
 Status RevisionAllocator::RunExclusively(const std::string& owner_id, const std::string& lock_name,

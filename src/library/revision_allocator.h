@@ -10,13 +10,14 @@ namespace seqsplit {
 // latest revision and locks. Every write of it is an ordered change. Thread-safe.
 class RevisionAllocator {
  public:
-  explicit RevisionAllocator(ClusterClient& client) : client_(client) {}
+  RevisionAllocator(ClusterClient& client, std::string node_id)
+      : client_(client), node_id_(std::move(node_id)) {}
 
   // Returns a revision of at least `min_revision` that exceeds all earlier ones of the owner.
   Result<int64_t> AllocateRevision(const std::string& owner_id, int64_t min_revision);
 
   // Calls `change` with a new revision, while no node runs another change with `lock_name`. The
-  // lock of a node that has failed expires. If it was taken over, this fails with kUnavailable.
+  // lock of a node that is unreachable expires. If it was taken over, this fails with kUnavailable.
   Status RunExclusively(const std::string& owner_id, const std::string& lock_name,
                         int64_t min_revision, const std::function<Status(int64_t)>& change);
 
@@ -38,11 +39,13 @@ class RevisionAllocator {
   // Only the `file_id` and `variant` of `request` count.
   Result<Lock> AcquireLock(const std::string& owner_id, const std::string& lock_key,
                            int64_t min_revision, const Lock& request);
+  Result<bool> IsNodeMissing(const std::string& node_id);
   Status RunWithLock(const std::string& owner_id, const std::string& lock_name,
                      int64_t min_revision, const Lock& request,
                      const std::function<Status(const Lock&)>& change);
 
   ClusterClient& client_;
+  const std::string node_id_;
   std::timed_mutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
 };
 

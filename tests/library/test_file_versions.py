@@ -53,7 +53,7 @@ def test_repeated_upload_keeps_a_simultaneous_update(cluster, editor):
     with ThreadPoolExecutor() as executor:
         futures = [executor.submit(repeat_upload, node) for node in cluster.nodes]
         try:
-            for version in range(10):
+            for version in range(40):
                 attributes = {"path": "lease.txt", "version": version}
                 editor.request_json("POST", path, {"attributes": attributes})
                 file = editor.request_json("GET", path)
@@ -162,33 +162,6 @@ def test_nodes_order_a_reattached_file_alike_after_restarts(start_cluster):
         assert [file["id"] for file in editor.list_files(node=node)] == ids[::-1]
         page = editor.request_json("GET", f"{editor.files_path}?after={ids[2]}", node=node)
         assert [file["id"] for file in page["data"]] == [ids[1], ids[0]]
-
-
-def test_upload_that_is_repeated_while_its_node_is_paused_is_stored_once(start_cluster):
-    cluster = start_cluster()
-    editor, paused = MatterEditor(LibraryUser(cluster, "Ana")), cluster.nodes[2]
-    content = b"The rent is due. " * 30_000
-    body, headers = encode_form(content, attributes='{"path": "lease.txt"}')
-
-    def upload_file(node):
-        options = {"headers": headers, "node": node}
-        with editor.user.open_url("POST", editor.files_path, body, **options) as response:
-            return json.load(response).get("id")
-
-    with ThreadPoolExecutor(1) as executor:
-        first_upload = executor.submit(upload_file, paused)
-        while count_records(cluster.nodes[:1]) == 0 and not first_upload.done():
-            pass
-        paused.send_signal(signal.SIGSTOP)
-        try:
-            file_id = wait_until(lambda: upload_file(cluster.nodes[0]))
-        finally:
-            paused.send_signal(signal.SIGCONT)
-        assert first_upload.result() in (file_id, None)
-    wait_until(paused.is_ready)
-    for node in cluster.nodes:
-        assert editor.user.list_file_ids(editor.matter_id, node=node) == {file_id}
-    assert editor.user.download_file(file_id) == content
 
 
 def test_library_works_after_the_removal_of_an_emptied_node_with_another_off(start_cluster):

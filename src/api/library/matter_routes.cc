@@ -274,7 +274,10 @@ ApiResult<HttpResponse> UpdateMatter(RequestContext& context, Library& library) 
   };
   SEQSPLIT_RETURN_IF_ERROR(
       library.GetClient().ChangeRegistry(context.access->BuildChangeCheck(), build_change));
-  return RetrieveMatter(context, library);
+  ApiResult<HttpResponse> response = RetrieveMatter(context, library);
+  if (!response && response.error().status == 503)
+    response.error().message += " The change was made.";
+  return response;
 }
 
 ApiResult<HttpResponse> DeleteMatter(RequestContext& context, Library& library) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kOrderingTimeout = std::chrono::seconds(20);
 constexpr int kMaxRecentChangeCount = 64;
+constexpr int kStarvedProposalCount = 5;
 
 }  // namespace
 
@@ -40,11 +41,8 @@ std::optional<Result<ChangeApplied>> CatalogChange::Poll() {
       StartConfirmation();
       return std::nullopt;
     }
-    if (error.code == ErrorCode::kUnavailable) {
-      error.message += was_proposed_
-                           ? " The change is not confirmed, but can still take effect; repeat it."
-                           : " Nothing was changed.";
-    }
+    if (error.code == ErrorCode::kUnavailable)
+      error.message += was_proposed_ ? kUnconfirmedSuffix : kUnchangedSuffix;
     return std::unexpected(std::move(error));
   }
   if (phase_ != Phase::kDone) return std::nullopt;
@@ -96,7 +94,11 @@ Status CatalogChange::PollOrder() {
       const std::optional<Status> check_status = PollRemovalCheck();
       if (!check_status) return {};
       SEQSPLIT_RETURN_IF_ERROR(*check_status);
-      proposer_.emplace(services_, removed_nodes_, [this] { return BuildDecision(); });
+      const bool is_starved = proposal_count_ >= kStarvedProposalCount;
+      // A change that has been proposed can be chosen at any time, and has to notice that at once.
+      if (proposal_count_ == 0 && services_.sync.IsYielding()) return {};
+      ++proposal_count_;
+      proposer_.emplace(services_, removed_nodes_, [this] { return BuildDecision(); }, is_starved);
     }
     const std::optional<Status> status = proposer_->Poll();
     if (!status) return {};
@@ -157,8 +159,9 @@ void CatalogChange::StartConfirmation() {
   phase_ = Phase::kConfirm;
   wire::ReplicationMessage request;
   *request.mutable_catalog_entries() = change_.entries;
-  round_ = std::make_unique<QuorumRound>(context_, services_.sync, QuorumRound::Goal::kConfirmed,
-                                         std::move(request));
+  using enum QuorumRound::Goal;
+  round_ = std::make_unique<QuorumRound>(
+      context_, services_.sync, change_.awaits_leases ? kConfirmed : kStored, std::move(request));
 }
 
 Status CatalogChange::PollConfirmation() {

@@ -14,6 +14,7 @@ struct PreparedChange {
   // See RegistryChange.
   bool is_ordered = false;
   bool accepts_record_loss = false;
+  bool awaits_leases = true;
 };
 
 // One client's change of the catalog: syncs with a quorum, builds the change, applies it directly
@@ -59,6 +60,7 @@ class CatalogChange {
   std::optional<RemovalCheck> removal_check_;
   PreparedChange change_;
   std::set<NodeId> removed_nodes_;
+  int proposal_count_ = 0;
   bool was_proposed_ = false;
   std::optional<Error> not_found_error_;
 };

@@ -10,10 +10,11 @@ constexpr int kMaxPreemptionCount = 7;
 }  // namespace
 
 PaxosProposer::PaxosProposer(const CatalogServices& services, std::set<NodeId> departing_nodes,
-                             DecisionBuilder build_decision)
+                             DecisionBuilder build_decision, bool is_starved)
     : services_(services),
       departing_nodes_(std::move(departing_nodes)),
       build_decision_(std::move(build_decision)),
+      is_starved_(is_starved),
       slot_(services.context.storage_set.GetSlot()),
       phase_(services.context.storage_set.IsJoint() ? Phase::kConfirmJointConfiguration
                                                     : Phase::kPrepare),
@@ -54,6 +55,7 @@ void PaxosProposer::StartRound() {
   wire::ReplicationMessage request;
   const bool has_ballot = phase_ != Phase::kConfirmJointConfiguration;
   if (has_ballot) *request.mutable_quorum_request()->mutable_ballot() = ballot_;
+  if (is_starved_) request.mutable_quorum_request()->set_is_starved(true);
   if (phase_ == Phase::kAccept) *request.mutable_quorum_request()->mutable_decision() = decision_;
   round_.emplace(services_.context, services_.sync,
                  has_ballot ? QuorumRound::Goal::kStored : QuorumRound::Goal::kConfirmed,

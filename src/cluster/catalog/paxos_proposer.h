@@ -26,9 +26,9 @@ class PaxosProposer {
   // Runs after the first phase, unless a voter has already accepted a decision.
   using DecisionBuilder = std::function<Result<wire::Decision>()>;
 
-  // `departing_nodes` is passed to each QuorumRound.
+  // `departing_nodes` is passed to each QuorumRound, and `is_starved` is as in QuorumRequest.
   PaxosProposer(const CatalogServices& services, std::set<NodeId> departing_nodes,
-                DecisionBuilder build_decision);
+                DecisionBuilder build_decision, bool is_starved = false);
 
   // Returns nothing while it waits. Succeeds once this node has applied the slot's decision, which
   // can be another proposer's. Fails with kUnavailable or with the builder's error.
@@ -44,6 +44,7 @@ class PaxosProposer {
   CatalogServices services_;
   std::set<NodeId> departing_nodes_;
   DecisionBuilder build_decision_;
+  bool is_starved_;
   uint64_t slot_;
   Phase phase_;
   wire::Ballot ballot_;

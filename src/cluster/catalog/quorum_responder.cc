@@ -8,12 +8,17 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxPendingRequestCount = 4096;
+constexpr Duration kYieldDuration = std::chrono::milliseconds(500);
 
 }  // namespace
 
 void QuorumResponder::HandleRequest(const ReplyAddress& address,
                                     const wire::QuorumRequest& request) {
   if (pending_.size() >= kMaxPendingRequestCount) return;
+  // A later proposer completes an accepted decision, so the second phase needs no wait.
+  if (request.is_starved())
+    sync_.SetYieldEndTime(context_.core.now +
+                          (request.has_decision() ? Duration() : kYieldDuration));
   const bool has_equal_catalog = request.digest() == context_.catalog.GetDigest();
   if (has_equal_catalog) context_.storage_set.AdoptConfiguration(request.configuration());
   pending_.push_back({address, request, has_equal_catalog ? 0 : sync_.RequestExchange(address.node),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/merge/merge_rules.h"
+#include "cluster/predecessors.h"
 
 namespace seqsplit {
 namespace {
@@ -138,6 +139,14 @@ Result<PreparedChange> MergeCalls::PrepareEntries(const MergeRequest& request) c
       context_.catalog, context_.storage_set.GetConfiguration().identity().epoch(), request.batch));
   PreparedChange change;
   SEQSPLIT_ASSIGN_OR_RETURN(change.entries, request.build_entries(context_.catalog, request.batch));
+  // The cluster's own archive lists it as a predecessor, which a joining node of release 0.3.0
+  // believes.
+  const std::string own_prefix =
+      fmt::format("{}{:016x}/", kPredecessorKeyPrefix,
+                  context_.storage_set.GetConfiguration().identity().cluster_id());
+  const auto is_own_token = [&](const auto& entry) { return entry.key().starts_with(own_prefix); };
+  change.entries.erase(std::remove_if(change.entries.begin(), change.entries.end(), is_own_token),
+                       change.entries.end());
   for (wire::CatalogEntry& entry : change.entries) {
     change.is_ordered |= entry.kind() == wire::CatalogEntry::REGISTRY;
     // This cluster can have delivered further tokens, so it decides the final length itself.

@@ -28,7 +28,8 @@ Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
                                              const RegistryChange& change) {
   const Catalog& catalog = context.catalog;
   PreparedChange prepared{.is_ordered = change.is_ordered,
-                          .accepts_record_loss = change.accepts_record_loss};
+                          .accepts_record_loss = change.accepts_record_loss,
+                          .awaits_leases = change.awaits_leases};
   for (const auto& [key, value] : change.writes) {
     const size_t value_size = value ? value->size() : 0;
     if (key.size() > kMaxRegistryKeySize || value_size > kMaxRegistryValueSize) {
@@ -42,8 +43,7 @@ Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
                        "The registry key was deleted and cannot be written again.");
     }
     *prepared.entries.Add() = catalog.BuildEntry(wire::CatalogEntry::REGISTRY, key, value);
-    if (auto limit = BuildRetentionLimit(context, *prepared.entries.rbegin()))
-      *prepared.entries.Add() = *std::move(limit);
+    prepared.entries.MergeFrom(BuildRetentionLimits(context, *prepared.entries.rbegin()));
   }
   for (const std::string& principal : change.purged_principals) {
     for (const std::string& key : {principal, GetBlobPrincipal(principal)})

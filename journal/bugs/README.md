@@ -546,3 +546,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A longer retention period erased records in a restored cluster](longer-retention-erased-records.md)
 - [A read that overlapped a replacement had neither version](reads-missed-replaced-versions.md)
 - [A 503 said "Nothing was changed", and the change took effect](refusal-denied-a-stored-change.md)
+- [A shaded cell of a Word table read as empty](shaded-word-cell-read-as-empty.md)

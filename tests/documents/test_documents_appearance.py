@@ -452,3 +452,20 @@ def test_rtf_white_text_is_read_only_on_its_own_background():
     colors = rb"{\colortbl;\red255\green255\blue255;\red0\green0\blue128;}"
     body = rb"{\cb2\cf1 Heading \cb1 Secret}{\cf1 Fee}{ Text}\par}"
     assert convert(rb"{\rtf1" + colors + body)["text"].split() == ["Heading", "Text"]
+
+
+@pytest.mark.parametrize(
+    ("fills", "expected"),
+    [
+        (["auto", "808080", "FFFFFF"], "| Roof | [shaded] |  |"),
+        (["auto", "auto", "808080"], "| Roof |  | [shaded] |"),
+        (["D9D9D9", "D9D9D9", "auto"], "| Roof |  |  |"),
+        (["auto", "D9D9D9", "D9D9D9"], "| Roof |  |  |"),
+    ],
+)
+def test_word_cell_that_only_its_fill_marks_is_shaded(fills, expected):
+    cells = "".join(
+        f'<w:tc><w:tcPr><w:shd w:fill="{fill}"/></w:tcPr>{build_paragraph(text)}</w:tc>'
+        for text, fill in zip(["Roof", "", ""], fills, strict=True)
+    )
+    assert convert(build_docx(f"<w:tbl><w:tr>{cells}</w:tr></w:tbl>"))["text"] == expected

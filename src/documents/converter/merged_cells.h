@@ -9,6 +9,9 @@
 
 namespace seqsplit {
 
+// The text of an empty cell that only its fill marks.
+inline constexpr char kShadedCellText[] = "[shaded]";
+
 struct TableCells {
   std::vector<std::vector<std::string>> rows;  // Of equal size.
   std::set<size_t> merged_column_indexes;      // Where borders show a cell that spans rows.
@@ -22,6 +25,9 @@ std::string FormatTableCells(const TableCells& table);
 class MergedCellText {
  public:
   explicit MergedCellText(std::string text = {}) : text_(std::move(text)) {}
+
+  bool IsBlank() const { return text_.find_first_not_of(" \t\n\f") == std::string::npos; }
+  void MarkShaded() { text_ = kShadedCellText; }
 
   // Counts grid positions that the cell spans. All calls precede TakeCopy.
   void AddPositions(size_t count) { position_count_ += count; }

@@ -55,6 +55,10 @@ bool CanReachBody(pugi::xml_node shape) {
 
 }  // namespace
 
+bool IsShadingVisible(pugi::xml_node shading) {
+  return CompareShading(shading, kWhite).value_or(false);
+}
+
 DocxContrast::DocxContrast(const DocxPackage& package, const DocxStyles& styles,
                            LostBackground lost_background)
     : styles_(styles),

@@ -40,4 +40,7 @@ class DocxContrast {
   bool has_page_shape_ = false;    // Such a shape can reach into the body.
 };
 
+// Returns whether the "shd" element `shading` differs from white paper.
+bool IsShadingVisible(pugi::xml_node shading);
+
 }  // namespace seqsplit

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "documents/converter/docx/docx_contrast.h"
 #include "documents/converter/docx/docx_package.h"
 #include "documents/converter/markup.h"
 #include "documents/converter/merged_cells.h"
@@ -48,12 +49,17 @@ std::string FormatDocxTable(pugi::xml_node table,
   std::vector<std::shared_ptr<MergedCellText>> previous_cells;
   // With the count of the page breaks before each row.
   std::vector<std::pair<std::vector<std::shared_ptr<MergedCellText>>, size_t>> rows;
+  // A schedule marks cells by a fill alone. The fill of a whole row, or of all empty cells, is a
+  // style.
+  std::vector<std::shared_ptr<MergedCellText>> shaded_cells;
+  bool has_blank_cell = false;
   for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
     const pugi::xml_node row_properties = row.child("trPr");
     std::vector<std::shared_ptr<MergedCellText>> cells(
         std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount),
         std::make_shared<MergedCellText>());
     size_t page_break_count = 0;  // Each cell records the breaks of its row.
+    bool has_plain_label = false;
     for (const pugi::xml_node cell : FindOutermostElements(row, "tc")) {
       const pugi::xml_node properties = cell.child("tcPr");
       const auto continues_merge = [&](const char* name) {
@@ -71,9 +77,16 @@ std::string FormatDocxTable(pugi::xml_node table,
         page_break_count =
             std::max<size_t>(page_break_count, std::ranges::count(cell_text, kPageBreak));
         ProtectInnerPageBreaks(cell_text);
-        if (row_properties.child("del") || properties.child("cellDel"))
-          cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
+        const bool is_deleted = row_properties.child("del") || properties.child("cellDel");
+        if (is_deleted) cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
         content = std::make_shared<MergedCellText>(std::move(cell_text));
+        const bool is_shaded = IsShadingVisible(properties.child("shd"));
+        if (cells.empty()) {
+          has_plain_label = !is_shaded && !content->IsBlank();
+        } else if (has_plain_label && !is_deleted && content->IsBlank()) {
+          has_blank_cell |= !is_shaded;
+          if (is_shaded) shaded_cells.push_back(content);
+        }
       }
       cells.insert(cells.end(),
                    std::clamp(GetChildValue(properties, "gridSpan").as_int(), 1, kMaxColumnCount),
@@ -83,6 +96,7 @@ std::string FormatDocxTable(pugi::xml_node table,
     rows.emplace_back(cells, page_break_count);
     previous_cells = std::move(cells);
   }
+  if (has_blank_cell) std::ranges::for_each(shaded_cells, &MergedCellText::MarkShaded);
   std::string text;
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const auto& [cells, page_break_count] = rows[row_index];

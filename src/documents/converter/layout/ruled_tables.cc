@@ -385,7 +385,7 @@ void MarkShadedCells(Grid& grid, std::span<const Rectangle> shaded_areas,
     }
   }
   if (!has_blank_cell) return;
-  for (const size_t id : marked_ids) texts_by_cell[id] = "[shaded]";
+  for (const size_t id : marked_ids) texts_by_cell[id] = kShadedCellText;
 }
 
 // Omits each column that only repeats cells to its left, as those that a row of boxes for digits

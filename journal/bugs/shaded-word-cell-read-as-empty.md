@@ -1,0 +1,11 @@
+# A shaded cell of a Word table read as empty
+
+**Found by** the clients tester: `compare` listed no change when a fill moved from the landlord's column to the tenant's.
+
+**Cause.** Only the PDF reader wrote `[shaded]`.
+
+**Fix.** A Word table has the same rule: an empty, filled cell after an unfilled label is marked, unless all such cells are filled. A fill from a table style, and HTML, are not read.
+
+**Cost.** A comparison with a text that 0.3.0 converted lists these cells as inserted, until that file is uploaded again.
+
+**Test.** `test_word_cell_that_only_its_fill_marks_is_shaded`.

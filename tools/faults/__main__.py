@@ -7,6 +7,7 @@ import itertools
 import json
 import multiprocessing
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -51,6 +52,8 @@ def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
 
 
 def run_run_command(arguments: argparse.Namespace) -> bool:
+    if bool(arguments.backup_command) != bool(arguments.restore_command):
+        raise ValueError("pass both --backup-command and --restore-command, or neither")
     if arguments.cluster:
         cluster = json.loads(arguments.cluster.read_text())
         urls, api_key = [node["url"] for node in cluster["nodes"]], cluster["api_key"]
@@ -64,7 +67,15 @@ def run_run_command(arguments: argparse.Namespace) -> bool:
     recorder = Recorder(writer, urls, api_key, KEY_COUNT, arguments.ca_file)
     if arguments.memory_budget_mb:
         writer.append_event("memory_budget", byte_count=arguments.memory_budget_mb << 20)
-    with run_workload(recorder, documents, arguments.tokens, options, has_auditor=True) as workload:
+    with run_workload(
+        recorder,
+        documents,
+        arguments.tokens,
+        options,
+        has_auditor=True,
+        backup_command=arguments.backup_command,
+        restore_command=arguments.restore_command,
+    ) as workload:
         workload.start_sessions()
         print("The sessions are generating; faults may start.", file=sys.stderr)
         workload.restart_arrivals(options.seed)
@@ -188,6 +199,8 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--api-key-file", type=Path, help="an admin key")
     run.add_argument("--ca-file")
     run.add_argument("--memory-budget-mb", type=int, help="the nodes' setting, to check it")
+    run.add_argument("--backup-command", default="", help="a shell command, run at half time")
+    run.add_argument("--restore-command", default="", help="prints a restored node's URL last")
     for subparser in (run, check):
         subparser.add_argument("--fault-log", type=Path, help="the injected faults, as JSON lines")
     table.set_defaults(fault_log=None)
@@ -230,7 +243,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the testbed too.
     try:
         return 0 if arguments.function(arguments) else 1
-    except (ClientError, OSError, TestbedError, ValueError) as error:
+    except (ClientError, OSError, subprocess.CalledProcessError, TestbedError, ValueError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
 

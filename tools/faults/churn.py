@@ -117,6 +117,7 @@ class ChurnInjector:
                 start_unix_s=start_unix_s,
                 end_unix_s=time.time(),
                 minority_node_ids=minority_ids,
+                stopped_node_ids=[] if minority_ids else node_ids[:1],
             )
             self.testbed.heal_network()
             self.testbed.wait_until_ready(*storage_ids)

@@ -77,6 +77,7 @@ def print_traffic(history: History) -> None:
         f"{len(history.list_events('revocation'))} revocations, "
         f"{len(history.list_events('setting_write'))} setting changes, "
         f"{len(history.list_events('replay'))} replays, "
+        f"{len(history.list_events('library_write'))} library changes, "
         f"longest gap {max(gaps_s, default=0):.1f} s"
     )
     print("", *describe_resources(history), sep="\n")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 import sys
 import time
 import traceback
@@ -14,6 +15,7 @@ from testbed import Testbed, TestbedError
 from faults.audit_log import record_audit_log
 from faults.auditor import Auditor
 from faults.injection import Injector, wait_for_reply
+from faults.library_client import LibraryClient
 from faults.recorder import FAILOVER_TIMEOUT_S, Recorder
 from faults.resources import MIN_JUDGED_DURATION_S
 from faults.sampling import fetch_sample, sample_idle_node, sample_node
@@ -38,6 +40,26 @@ def write_purged_samples(recorder: Recorder) -> None:
         recorder.writer.append_event("purged_sample", **fetch_sample(recorder, node_id))
 
 
+def run_backup(recorder: Recorder, command: str, delay_s: float, window: list[float]) -> None:
+    """Appends the start and the end time of a successful backup to `window`."""
+    recorder.is_stopping.wait(delay_s)
+    start_time_s = recorder.writer.get_time()
+    subprocess.run(command, shell=True, check=True, stdout=sys.stderr)
+    window += [start_time_s, recorder.writer.get_time()]
+
+
+def audit_library(
+    recorder: Recorder, library: LibraryClient, restore_command: str, backup_window: list[float]
+) -> None:
+    for node_id, url in recorder.node_urls.items():
+        library.list_all_objects(url, node_id)
+    if backup_window:
+        output = subprocess.check_output(restore_command, shell=True, text=True)
+        url = output.strip().rpartition("\n")[2].rstrip("/")
+        library.list_all_objects(url, backup_window=backup_window)
+    library.delete_person()
+
+
 @contextlib.contextmanager
 def run_workload(
     recorder: Recorder,
@@ -45,6 +67,8 @@ def run_workload(
     token_count: int | None,
     options: WorkloadOptions,
     has_auditor: bool = False,
+    backup_command: str = "",
+    restore_command: str = "",
 ) -> Iterator[Workload]:
     """Samples the nodes during the block. After it, stops the clients and reads every record."""
 
@@ -64,13 +88,21 @@ def run_workload(
     for node_id in recorder.node_urls:
         workload.start_thread(sample_node, recorder, node_id, SAMPLE_INTERVAL_S)
     auditor = Auditor(workload)
-    if has_auditor:
+    library = LibraryClient(recorder) if has_auditor else None
+    backup_window: list[float] = []
+    if library:
         auditor.start_threads()
+        for node_id in recorder.node_urls:
+            workload.start_thread(library.run_changes, node_id, options.seed)
+        if backup_command:
+            delay_s = options.duration_s / 2
+            workload.start_thread(run_backup, recorder, backup_command, delay_s, backup_window)
     yield workload
     workload.stop_clients(FAILOVER_TIMEOUT_S)
     workload.audit_records()
-    if has_auditor:
+    if library:
         auditor.audit_final_state()
+        audit_library(recorder, library, restore_command, backup_window)
     if measures_leaks:
         time.sleep(IDLE_DELAY_S)
         write_idle_samples(recorder)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from faults.audit_log import check_audit_log
 from faults.history import Event, History, Request, Token, Violation, get_stored_identity
+from faults.library import check_library
 from faults.recorder import hash_tokens
 from faults.resources import check_resources
 from faults.retention import may_have_expired, must_have_expired
@@ -262,6 +263,7 @@ def find_violations(history: History) -> list[Violation]:
     violations += [*check_cache_isolation(history), *check_identifiers(history)]
     violations += [*check_stored_state(history), *check_resources(history)]
     violations += [*check_structured_answers(history), *check_audit_log(history)]
+    violations += check_library(history)
     violations += [
         Violation("harness", None, event["message"]) for event in history.list_events("exception")
     ]

@@ -547,3 +547,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A read that overlapped a replacement had neither version](reads-missed-replaced-versions.md)
 - [A 503 said "Nothing was changed", and the change took effect](refusal-denied-a-stored-change.md)
 - [A shaded cell of a Word table read as empty](shaded-word-cell-read-as-empty.md)
+- [A clock that was ahead hid missed backups](fast-clock-hid-missed-backups.md)

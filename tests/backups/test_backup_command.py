@@ -230,3 +230,15 @@ def test_backup_accesses_no_unrelated_mount_of_fstab(cluster, tmp_path):
     """
     result = run_backups_in_mount_namespace(cluster, tmp_path, script)
     assert result.returncode == 0, result.stderr
+
+
+def test_backup_through_a_node_whose_clock_is_ahead_ages(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    ahead, other = cluster.nodes
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    ahead.stop(signal.SIGTERM)
+    variables = [f"LD_PRELOAD={library}", "FAKETIME=+10d", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    ahead.command = ["env", *variables, *ahead.command]
+    cluster.start_node(ahead)
+    cluster.run_command("backup", "--output", tmp_path / "office.backup")
+    wait_until(lambda: other.request_json("/v1/admin/backup")["last_backup"]["age_s"] >= 1, 10)

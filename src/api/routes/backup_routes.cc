@@ -129,7 +129,11 @@ RouteResult GetLastBackup(RequestContext& context) {
   json backup;
   if (!registry.entries.empty()) {
     backup = json::parse(registry.entries.front().second);
-    backup["age_s"] = ReadUnixSeconds() - backup.value("completed_at", int64_t{0});
+    // The wall clock can have been ahead, and cluster time stops while all nodes are off.
+    const int64_t time_ms = registry.cluster_time_ms;
+    backup["age_s"] = std::max(ReadUnixSeconds() - backup.value("completed_at", int64_t{0}),
+                               (time_ms - backup.value("cluster_time_ms", time_ms)) / 1000);
+    backup.erase("cluster_time_ms");
   }
   SEQSPLIT_ASSIGN_OR_CO_RETURN(
       const std::vector<FileInfo> files,
@@ -145,8 +149,12 @@ RouteResult RecordBackup(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const json body, context.ParseBody());
   RequestFields fields(body);
   const json* mount_points = fields.GetJson("mount_points");
+  const std::string key(kLastBackupKey);
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const RegistryRead registry,
+                               (co_await context.RunCall<RegistryRead, ReadRegistryCall>(key)));
   const json backup = {
       {"completed_at", ReadUnixSeconds()},
+      {"cluster_time_ms", registry.cluster_time_ms},
       {"record_count",
        fields.GetInteger("record_count", 0, std::numeric_limits<int>::max()).value_or(0)},
       {"is_on_node_disk", fields.GetBool("is_on_node_disk").value_or(false)},
@@ -154,7 +162,7 @@ RouteResult RecordBackup(RequestContext& context) {
       {"key_id", context.principal.key_id},
       {"client_address", context.client_address}};
   if (const ApiStatus status = fields.Finish(); !status) co_return std::unexpected(status.error());
-  const ClientCall call = WriteRegistryCall{std::string(kLastBackupKey), backup.dump()};
+  const ClientCall call = WriteRegistryCall{key, backup.dump()};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const ChangeApplied applied,
                                co_await CallCluster<ChangeApplied>(context.services.cluster, call));
   co_return BuildChangeResponse(applied, json::object());

@@ -12,4 +12,6 @@
 
 **Failed attempts.** The first pattern for a reference across a page break took quadratic time in a run of line ends. A wider pattern for detached heading numbers consumed the full stop of the previous one, and added two false findings in "2.2. 2.3. 2.4.".
 
+**Second fix.** A heading with another dash, as in "EXHIBIT A‑1", and short schedules below "SCHEDULES" were reported as missing. Any dash counts now, and a list needs its name or a later heading with one of its labels.
+
 **Tests.** `DocumentChecksTest.FindsEachNumberOfAListOfReferences`, `FindsAnAttachmentThatIsOnlyNamed`, `ReadsEachStyleOfDefinition`.

@@ -8,4 +8,6 @@
 
 **Fix.** A number matches there only with the same magnitude, fraction or digit group after it. "100 m" without a currency is still 100.
 
+**Second fix.** "415-555-0142" was rejected for "415 555 0142". The continuation can now follow any separator in the other text.
+
 **Tests.** `FieldExtractionTest.GivesNoPageForAnotherDateOrSign`.

@@ -10,4 +10,6 @@
 
 **Cost.** A quotation that drops the parentheses of a cell such as "(30)" or "(2019)" has no match.
 
+**Second fix.** A right quotation was rejected if a tracked change or markup was inside the source's parentheses. The search for the parenthesis now skips any spaces and markup.
+
 **Tests.** `CitationSignsTest.SignsSymbolsAndCurrenciesCount`.

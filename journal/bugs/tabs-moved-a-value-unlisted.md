@@ -10,4 +10,6 @@
 
 **Cost.** A tab that only realigns such a table is listed too, because the text has no tab stops.
 
+**Second fix.** A longer label with one tab fewer was listed. The word's tab stop, at 8 characters each, must now differ too.
+
 **Tests.** `ComparisonTest.ReportsAValueThatTabsMoveToAnotherColumn`.

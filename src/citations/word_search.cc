@@ -112,25 +112,47 @@ bool HaveSameMarks(uint16_t first, uint16_t second) {
   return true;
 }
 
+// Removes the spaces and markup at the end of `text`. Spaces also replace a tracked deletion.
+void RemoveFiller(std::string_view& text) {
+  for (size_t size = 0; size != text.size();) {
+    size = text.size();
+    text = text.substr(0, text.find_last_not_of(" \t\r\n\f*_[|") + 1);
+    for (const std::string_view space : {"\u00A0", "\u2009", "\u202F"}) {
+      if (text.ends_with(space)) text.remove_suffix(space.size());
+    }
+  }
+}
+
+// Removes a currency such as "US $" or "EUR", and the filler around it, from the end of `text`.
+// Returns whether there was one.
+bool RemoveCurrency(std::string_view& text) {
+  constexpr size_t kMaxCurrencyByteCount = 12;
+  static const TextPattern kCurrency(
+      R"((?:(?:\b[A-Z][A-Za-z.]{0,3} ?)?(?:\$|€|£|¥|₹)|\b(?:USD|CAD|AUD|EUR|GBP|CHF))\z)");
+  RemoveFiller(text);
+  const auto currency =
+      kCurrency.FindFirstMatch(text, text.size() - std::min(text.size(), kMaxCurrencyByteCount));
+  if (!currency) return false;
+  text.remove_suffix((*currency)[0].size());
+  RemoveFiller(text);
+  return true;
+}
+
 // Sets the fields of `word` that depend on the punctuation around it in `text`.
 void ReadPunctuation(std::string_view text, TextWord& word) {
   const size_t offset = word.source.begin() - text.begin();
   word.marks_before = ReadMarks(text, offset - 1, -1);
   word.marks_after = ReadMarks(text, offset + word.source.size(), 1);
   if (!StartsWithDigit(word.source)) return;
-  constexpr size_t kMaxPrefixByteCount = 16;
-  static const TextPattern kOpening(
-      R"(\( ?((?:[A-Z][A-Za-z.]{0,3} ?)?(?:\$|€|£|¥|₹) ?|(?:USD|CAD|AUD|EUR|GBP|CHF) ?)?\z)");
-  const auto opening = kOpening.FindFirstMatch(text.substr(0, offset),
-                                               offset - std::min(offset, kMaxPrefixByteCount));
-  word.is_parenthesized = opening.has_value();
-  if (!opening) return;
-  static const TextPattern kUnit(R"(^ ?(?:%|€) ?\))");
-  static const TextPattern kEnd(R"(^ ?[A-Za-z]{0,8} ?\))");
-  static const TextPattern kCellEnd(R"(^ ?\) *+(?:[|\t\r\n]|\z))");
-  const std::string_view before(text.begin(), (*opening)[0].begin() + 1);
+  std::string_view before = text.substr(0, offset);
+  const bool has_currency = RemoveCurrency(before);
+  word.is_parenthesized = before.ends_with('(');
+  if (!word.is_parenthesized) return;
+  static const TextPattern kUnit(R"(^[] *_]*+(?:%|€)[] *_]*+\))");
+  static const TextPattern kEnd(R"(^[] *_]*+[A-Za-z]{0,8}[] *_]*+\))");
+  static const TextPattern kCellEnd(R"(^ *+\) *+(?:[|\t\r\n]|\z))");
   const std::string_view after(word.source.end(), text.end());
-  const bool is_amount = !(*opening)[1].empty() || word.source.contains(',');
+  const bool is_amount = has_currency || word.source.contains(',');
   word.is_enclosed_amount = (is_amount && kEnd.OccursIn(after)) || kUnit.OccursIn(after);
   // Any other number is a label or a telephone's area code, unless it fills a row's later cell.
   const bool starts_row = before == "| (" || before.ends_with("\n| (") || before.ends_with("\f| (");

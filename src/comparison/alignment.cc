@@ -122,7 +122,8 @@ class WordAligner {
     const ComparedWord& old_word = old_words_[old_index];
     const ComparedWord& new_word = new_words_[new_index];
     const RangePair range{old_index, old_index + 1, new_index, new_index + 1};
-    if (old_word.key == new_word.key && !MovesToAnotherTabColumn(old_word, new_word))
+    if ((old_word.key == new_word.key || old_word.text == new_word.text) &&
+        !MovesToAnotherTabColumn(old_word, new_word))
       return {SegmentType::kUnchanged, range};
     return {
         old_word.is_label && new_word.is_label ? SegmentType::kRenumbered : SegmentType::kEdited,

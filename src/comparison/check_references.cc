@@ -23,10 +23,13 @@ std::string_view GetTextBefore(std::string_view text, std::string_view part) {
           part.begin()};
 }
 
-// Returns the "-1" of "Exhibit C-1", which `number` precedes in `text`, or an empty view.
-std::string_view GetAttachmentSuffix(std::string_view text, std::string_view number) {
-  static const TextPattern kSuffix(R"(^-\d{1,2}\b)");
-  return kSuffix.FindFirstMatch(GetTextAfter(text, number)).value_or(TextPattern::Match())[0];
+// Returns the "-1" of "Exhibit C-1", with any dash, which `number` precedes in `text`. In a
+// sentence, a dash between spaces is punctuation.
+std::string ReadAttachmentSuffix(std::string_view text, std::string_view number,
+                                 bool is_heading = false) {
+  static const TextPattern kSuffix(R"(^( ?)(?:-|‐|‑|–|—) ?(\d{1,2})\b)");
+  const auto suffix = kSuffix.FindFirstMatch(GetTextAfter(text, number));
+  return suffix && (is_heading || (*suffix)[1].empty()) ? fmt::format("-{}", (*suffix)[2]) : "";
 }
 
 // True for "Section 5(a) or 6 of the Lease", "Civil Code Section 12" and "Section 409A". False for
@@ -46,10 +49,12 @@ bool IsExternalReference(std::string_view text, const SectionReference& referenc
   static const TextPattern kSourceBefore(
       R"((?:\b(?:Code|Act|Law|Regulations?|Rules?|Statutes?|GDPR|ERISA|U\.?S\.?C|C\.?F\.?R)\.?,?\s*$))");
   static const TextPattern kStatuteNumber(R"(\d{3}|^[A-Z]$)");
-  const size_t suffix_size =
-      IsAttachmentLabel(reference.label) ? GetAttachmentSuffix(text, reference.text).size() : 0;
-  return kStatuteNumber.OccursIn(reference.label) ||
-         kSourceAfter.OccursIn(GetTextAfter(text, reference.text).substr(suffix_size)) ||
+  static const TextPattern kSuffix(R"(^(?:-|‐|‑|–|—)\d{1,2}\b)");
+  std::string_view after = GetTextAfter(text, reference.text);
+  if (const auto suffix = kSuffix.FindFirstMatch(after);
+      suffix && IsAttachmentLabel(reference.label))
+    after.remove_prefix((*suffix)[0].size());
+  return kStatuteNumber.OccursIn(reference.label) || kSourceAfter.OccursIn(after) ||
          kSourceBefore.OccursIn(GetTextBefore(text, reference.text));
 }
 
@@ -75,22 +80,35 @@ std::map<std::string, std::set<std::string>> IndexSections(const CheckedDocument
 }
 
 // Returns the ranges of lists of attachments: two or more lines with a label and a title, below a
-// line such as "List of exhibits" or a table of contents.
+// line such as "Exhibits". Short attachments look the same, so that line must name a list, or one
+// of the labels must start a later line too.
 std::vector<std::string_view> FindAttachmentLists(std::string_view text) {
   static const TextPattern kIntroduction(
       R"((?im)^[^\n]{0,60}?\b(?:exhibits|schedules|annexes|appendices|attachments)(?::|[ \t]*+)\r?$)");
   static const TextPattern kEntry(
       R"(^[ \t\r\n|]*+((?i:exhibit|schedule|annex|appendix|attachment) [\w.-]*\w)\b[^\n\f]*[A-Za-z]{2}[^\n\f]*+\n)");
+  static const TextPattern kListName(R"((?i)\b(?:list|index|table|following)\b)");
+  static const TextPattern kLineLabel(
+      R"((?im)^[ \t\f|]*+((?:exhibit|schedule|annex|appendix|attachment) [\w.-]*\w)\b)");
+  std::map<std::string, const char*> last_positions;
+  for (const TextPattern::Match& line : kLineLabel.FindAllMatches(text))
+    last_positions[boost::algorithm::to_lower_copy(std::string(line[1]))] = line[1].begin();
   std::vector<std::string_view> lists;
+  const char* end = text.begin();
   for (const TextPattern::Match& introduction : kIntroduction.FindAllMatches(text)) {
-    const char* end = introduction[0].end();
-    if (!lists.empty() && end <= lists.back().end()) continue;
+    if (introduction[0].end() <= end) continue;
+    end = introduction[0].end();
     std::set<std::string> labels;  // The first that is repeated is the attachment's own heading.
     while (const auto entry = kEntry.FindFirstMatch({end, text.end()})) {
       if (!labels.insert(boost::algorithm::to_lower_copy(std::string((*entry)[1]))).second) break;
       end = (*entry)[0].end();
     }
-    if (labels.size() > 1) lists.emplace_back(introduction[0].end(), end);
+    const auto has_later_heading = [&](const std::string& label) {
+      return last_positions.contains(label) && last_positions.at(label) >= end;
+    };
+    if (labels.size() > 1 &&
+        (kListName.OccursIn(introduction[0]) || std::ranges::any_of(labels, has_later_heading)))
+      lists.emplace_back(introduction[0].end(), end);
   }
   return lists;
 }
@@ -105,14 +123,14 @@ std::set<std::string> ListPossibleHeadings(const CheckedDocument& document,
   static const TextPattern kProseBefore(
       R"re((?:[a-z,(]|\b(?:IN|ON|AS|TO|OF|AND)) ?\n?\f?(?:"|“)?$)re");
   static const TextPattern kProseAfter(
-      R"re(^(?:-\d++)?+(?:"|”)?+(?:[.,;)]|(?: \([A-Z][^()\n]*+\))?\s+(?!to [A-Z])[a-z]))re");
+      R"re(^(?:(?:-|‐|‑|–)\d++)?+(?:"|”)?+(?:[.,;)]|(?: \([A-Z][^()\n]*+\))?\s+(?!to [A-Z])[a-z]))re");
   const std::string_view text = document.text;
   const std::vector<std::string_view> lists = FindAttachmentLists(text);
   std::set<std::string> labels;
   const auto add_attachment = [&](const std::string& label, std::string_view number) {
     const auto list = std::ranges::upper_bound(lists, number.begin(), {}, std::ranges::end);
     if (list != lists.end() && list->begin() <= number.begin()) return;
-    labels.insert({label, label + std::string(GetAttachmentSuffix(text, number))});
+    labels.insert({label, label + ReadAttachmentSuffix(text, number, /*is_heading=*/true)});
   };
   for (const SectionStart& section : document.outline.GetSections()) {
     if (IsAttachmentLabel(section.label)) add_attachment(section.label, section.number);
@@ -144,7 +162,7 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
     if (IsExternalReference(document.text, reference)) continue;
     std::string label = reference.label;
     if (IsAttachmentLabel(label)) {
-      label += GetAttachmentSuffix(document.text, reference.text);
+      label += ReadAttachmentSuffix(document.text, reference.text);
       const std::string part = label.substr(label.find(' ') + 1);
       if (possible_headings.contains(label) ||
           (part.contains('-') && possible_headings.contains(part) &&
@@ -168,7 +186,7 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
       const auto numeral = kNumeral.FindFirstMatch(reference.text);
       const std::string name =
           numeral ? fmt::format("{} {}{}", label.substr(0, label.find(' ')), (*numeral)[0],
-                                GetAttachmentSuffix(document.text, reference.text))
+                                ReadAttachmentSuffix(document.text, reference.text))
                   : label;
       findings.push_back({FindingType::kMissingAttachment, label,
                           fmt::format("The file does not include {}.", name),

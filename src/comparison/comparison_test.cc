@@ -102,6 +102,7 @@ TEST(ComparisonTest, ReportsAValueThatTabsMoveToAnotherColumn) {
               ElementsAre("replaced: | $500 -> | | $500"));
   EXPECT_THAT(compare_rows("Freight\t\t$500", "Freight\t$100\t$500"),
               ElementsAre("inserted:  -> $100"));
+  EXPECT_THAT(compare_rows("Bolts\t\t$5", "Steel Bolts\t$5"), ElementsAre("inserted:  -> Steel"));
   EXPECT_THAT(compare_rows("Freight\t$500\t$100", "Freight\t\t$500"),
               testing::Contains("replaced: | $500 -> | | $500"));
 }
@@ -111,6 +112,8 @@ TEST(ComparisonTest, ReportsASwappedSelectionByItsMarks) {
               ElementsAre("replaced: ☒ -> ☐", "replaced: ☐ -> ☒"));
   EXPECT_THAT(DescribeChanges("☐ Gas\n☒ Water", "☐ Gas\n☐ Power\n☒ Water"),
               ElementsAre("inserted:  -> ☐ Power"));
+  EXPECT_THAT(DescribeChanges("• Gas\n◦ Oil\nPay [●] now", "• Gas\n◦ Oil\nPay 5 now"),
+              ElementsAre("replaced: [●] -> 5"));
   EXPECT_THAT(DescribeChanges("● Gas and oil\n● Water", "• Gas and oil\n• Water"), IsEmpty());
 }
 
@@ -118,6 +121,9 @@ TEST(ComparisonTest, ReportsACopiedRowThatIsNoRepeatedHeading) {
   const std::string table = "| Item | Fee |\n| A | $1 |\n| B | $2 |\n";
   for (const char* row : {"| Item | Fee |", "\f| B | $2 |", "Tax\n\f| Item | Fee |"})
     EXPECT_THAT(DescribeChanges(table, table + row), ElementsAre(HasSubstr("|"))) << row;
+  EXPECT_THAT(DescribeChanges(table + "\f| Item | Fee |\n| C | $3 |",
+                              table + "\f| Item | Fee |\n| A | $1 |\n| C | $3 |"),
+              ElementsAre(HasSubstr("$1")));
   const std::string rows = "| Monthly | $5 |\n| Monthly | $5 |\n";
   EXPECT_THAT(DescribeChanges(rows + rows, rows + '\f' + rows), IsEmpty());
   EXPECT_THAT(DescribeChanges(rows, rows + "\f| Monthly | $5 |"), ElementsAre(HasSubstr("$5")));

@@ -88,6 +88,10 @@ TEST(DocumentChecksTest, FindsAnAttachmentThatIsOnlyNamed) {
   EXPECT_THAT(DescribeFindings("1. Rent. It is in Exhibit I.\n2. Law."),
               ElementsAre("section 1, page 1: The file does not include exhibit I."));
   EXPECT_THAT(ListSubjects("It is in Section" + std::string(300'000, '\n')), IsEmpty());
+  for (const char* heading : {"EXHIBIT C‑1\n", "EXHIBIT C–1\n", "EXHIBIT C - 1\n",
+                              "EXHIBITS\n\nExhibit B Reserved\n\nExhibit C-1 Prices\nIt is $5."})
+    EXPECT_THAT(ListSubjects("See Exhibit C-1.", heading), IsEmpty()) << heading;
+  EXPECT_THAT(ListSubjects("See Exhibit C‑1."), ElementsAre("exhibit C-1"));
   const std::string list = "List of exhibits\nExhibit A - Goods\nExhibit C - Prices\n";
   EXPECT_THAT(ListSubjects("See Exhibit C.", list + "EXHIBIT A - Goods\nBolts."),
               ElementsAre("exhibit C"));

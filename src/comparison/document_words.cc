@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <set>
 #include <utility>
 
@@ -205,10 +204,13 @@ void MarkHeadersAndFooters(std::vector<ComparedWord>& words, std::string_view te
                 [&](const ComparedWord& word) { return notation.contains(word.text.begin()); });
 }
 
-// "◦" is the bullet of a nested list where it starts a line. Elsewhere, or in a text that has "●",
-// it can be an option that is not selected.
-void MarkHollowBullets(std::span<ComparedWord> words, std::string_view text, WordKeys& keys) {
-  if (text.contains("●") || text.contains("◉")) return;
+// "◦" is the bullet of a nested list where it starts a line. Elsewhere, or if "●" starts another
+// line, it can be an option that is not selected.
+void MarkHollowBullets(std::span<ComparedWord> words, WordKeys& keys) {
+  const auto is_selected_option = [](const ComparedWord& word) {
+    return (word.text == "●" || word.text == "◉") && word.separator >= Separator::kWrappedLine;
+  };
+  if (std::ranges::any_of(words, is_selected_option)) return;
   for (ComparedWord& word : words) {
     if (word.text == "◦" && word.separator >= Separator::kWrappedLine)
       word.key = keys.try_emplace("•", keys.size()).first->second;
@@ -218,6 +220,7 @@ void MarkHollowBullets(std::span<ComparedWord> words, std::string_view text, Wor
 // Tabs also indent and align text, so a table needs consecutive lines with tabs, of which one has
 // two cells after its first.
 void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
+  constexpr size_t kTabWidth = 8;
   static const TextPattern kLines(R"((?m)^(?:[^\t\n]*+\t[^\n]*+(?:\n{1,2}+|\z))++)");
   static const TextPattern kTwoCells(R"(\t *+[^\s][^\t\n]*+\t[ \t]*+[^\s])");
   static const TextPattern kTwoLines(R"(\n\n?[^\n])");
@@ -225,6 +228,7 @@ void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
     if (!kTwoCells.OccursIn(lines[0]) || !kTwoLines.OccursIn(lines[0])) continue;
     const char* gap_begin = lines[0].begin();
     std::ptrdiff_t column = 1;
+    size_t width = 0;  // Of the line so far, in characters.
     for (ComparedWord& word : SelectWords(words, lines[0])) {
       std::string_view gap(gap_begin, word.text.begin());
       const bool starts_line = gap.contains('\n') || gap_begin == lines[0].begin();
@@ -232,36 +236,40 @@ void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
       gap.remove_prefix(gap.rfind('\n') + 1);
       const std::ptrdiff_t tab_count = std::ranges::count(gap, '\t');
       column = (starts_line ? 1 : column) + tab_count;
+      if (starts_line) width = 0;
+      for (const char byte : gap) width += byte == '\t' ? kTabWidth - width % kTabWidth : 1;
+      const size_t tab_stop = width / kTabWidth;
+      width += word.text.size();
       if (!starts_line && tab_count == 0) continue;
+      word.tab_stop = std::min<size_t>(tab_stop, UINT8_MAX);
       word.tab_column = std::min<std::ptrdiff_t>(column, UINT8_MAX);
       word.tab_count = std::min<std::ptrdiff_t>(tab_count, UINT8_MAX);
     }
   }
 }
 
-// Returns the rows that repeat their table's first rows at the top of a page. A row that the table
-// also repeats elsewhere, such as an equal instalment, is no heading.
+// Returns the rows that repeat their table's first row at the top of a page. A row with an amount,
+// or one that the table also repeats elsewhere, can be a further item.
 std::vector<std::string_view> ListRepeatedHeadingRows(std::string_view text) {
   static const TextPattern kLine(R"((\f?)(?:(\|[^\n]*+)|(\[(?:header|footer): [^\n]*+)|[^\n]++))");
+  static const TextPattern kAmount(R"((?:\$|€|£) ?\d|\| \(?-?(?!(?:19|20)\d\d \|)\d)");
   std::vector<std::string_view> repeated_rows;
-  std::vector<std::string_view> table_rows;
-  std::map<std::string_view, int> row_counts;
-  std::optional<size_t> heading_index;  // Of the row that the next one can repeat.
+  std::string_view heading;
+  size_t row_count = 0;
+  bool starts_page = false;
   for (const auto& [line, page_break, row, margin_line, unused] : kLine.FindAllMatches(text)) {
-    if (!page_break.empty()) heading_index = 0;
+    starts_page |= !page_break.empty();
+    if (!margin_line.empty() || line == "\f") continue;
     if (row.empty()) {
-      if (!margin_line.empty() || line == page_break) continue;
-      table_rows.clear();
-      row_counts.clear();
-    } else if (heading_index && *heading_index + 1 < table_rows.size() &&
-               table_rows[*heading_index] == row && row_counts[row] == 1) {
+      row_count = 0;
+    } else if (row_count++ == 0) {
+      heading = kAmount.OccursIn(row) ? "" : row;
+    } else if (row == heading && starts_page && row_count > 2) {
       repeated_rows.push_back(row);
-      ++*heading_index;
-    } else {
-      table_rows.push_back(row);
-      ++row_counts[row];
-      heading_index.reset();
+    } else if (row == heading) {
+      heading = "";
     }
+    starts_page = false;
   }
   return repeated_rows;
 }
@@ -283,7 +291,7 @@ void RemoveLayoutRows(std::vector<ComparedWord>& words, std::string_view text) {
 bool MovesToAnotherTabColumn(const ComparedWord& old_word, const ComparedWord& new_word) {
   return old_word.tab_column > 0 && new_word.tab_column > 0 && old_word.key == new_word.key &&
          !old_word.is_label && old_word.tab_column != new_word.tab_column &&
-         old_word.tab_count != new_word.tab_count;
+         old_word.tab_count != new_word.tab_count && old_word.tab_stop != new_word.tab_stop;
 }
 
 ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
@@ -292,7 +300,7 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
       words(SplitWords(text, keys)) {
   MarkSeparators(words);
   MarkLabels(words, outline);
-  MarkHollowBullets(words, text, keys);
+  MarkHollowBullets(words, keys);
   MarkTabColumns(words, text);
   for (const SectionReference& reference : ListInternalReferences(text, outline)) {
     const WordSpan reference_words = SelectWords(words, reference.text);

@@ -28,10 +28,11 @@ struct ComparedWord {
   bool is_in_table : 1 = false;
   bool is_choice_mark : 1 = false;  // A check box or a radio button.
   bool starts_clause : 1 = false;   // Of a paragraph or a sentence, or after ";" or ":".
-  // In a table of tabs, of a cell's first word: its column from 1, and the tabs since the previous
-  // word. Otherwise 0.
+  // In a table of tabs, of a cell's first word: its column from 1, the tabs since the previous
+  // word, and the tab stop at which it is displayed. Otherwise 0.
   uint8_t tab_column = 0;
   uint8_t tab_count = 0;
+  uint8_t tab_stop = 0;
 };
 
 // Returns whether two aligned words are one value that tabs alone have put in another column.

@@ -196,6 +196,10 @@ TEST(FieldExtractionTest, GivesNoPageForAnotherDateOrSign) {
   EXPECT_FALSE(has_page("$2 m", 2));
   EXPECT_TRUE(has_page("$1.2 million", 1200000));
   EXPECT_TRUE(has_page("two million ordinary shares", "2 million shares"));
+  EXPECT_TRUE(has_page("415 555 0142", "415-555-0142"));
+  EXPECT_TRUE(has_page("(415) 555-0142", "415 555 0142"));
+  EXPECT_TRUE(has_page("12 mm thick", "12 millimetres thick"));
+  EXPECT_FALSE(has_page("12 500 units", 12));
   EXPECT_TRUE(has_page("100 m of cable", 100));
   EXPECT_TRUE(has_page("one hundred twenty (120) days", 120));
   EXPECT_FALSE(has_page("5%", "-5%"));

@@ -28,7 +28,7 @@ void AppendScalars(const json& value, std::vector<json>& scalars) {
 }
 
 // Returns the key of the word that continues the number `word` of `words`, as "million" does, or an
-// empty key. Without a currency, "m" is a unit.
+// empty key. Without a currency, "m", "mm" and "millimetres" are units.
 std::u32string_view GetContinuation(std::span<const TextWord> words, const TextWord& word) {
   if (&word == &words.back() || !IsNumber(word) ||
       !ContinuesNumber(word.source, {word.source.end(), words.back().source.end()}))
@@ -36,7 +36,20 @@ std::u32string_view GetContinuation(std::span<const TextWord> words, const TextW
   const std::u32string_view next_key = (&word)[1].key;
   const bool has_currency =
       &word != words.data() && std::u32string_view(U"$€£").contains((&word)[-1].key);
-  return next_key == U"m" && !has_currency ? U"" : next_key;
+  const bool is_unit = next_key == U"m" || next_key == U"mm" ||
+                       (next_key.starts_with(U"milli") && !next_key.starts_with(U"millio") &&
+                        !next_key.starts_with(U"millia"));
+  return is_unit && !has_currency ? U"" : next_key;
+}
+
+// Returns whether the continuation of `word`, if it has one, also follows `other_word`, after any
+// separator, as in "415 555" and "415-555".
+bool SharesContinuation(std::span<const TextWord> words, const TextWord& word,
+                        std::span<const TextWord> other_words, const TextWord& other_word) {
+  const std::u32string_view continuation = GetContinuation(words, word);
+  auto rest = other_words.subspan(&other_word - other_words.data() + 1);
+  if (!rest.empty() && rest[0].key == U"/") rest = rest.subspan(1);
+  return continuation.empty() || (!rest.empty() && rest[0].key == continuation);
 }
 
 // Returns a view of `passage`, which is empty unless the passage states `scalar`.
@@ -70,8 +83,8 @@ std::string_view FindScalar(std::string_view passage, const json& scalar) {
   for (const TextWord& word : value_words) {
     if (word.key == U"/") continue;
     const auto match = std::ranges::find_if(passage_words, [&](const TextWord& other) {
-      return other.key == word.key &&
-             GetContinuation(passage_words, other) == GetContinuation(value_words, word);
+      return other.key == word.key && SharesContinuation(passage_words, other, value_words, word) &&
+             SharesContinuation(value_words, word, passage_words, other);
     });
     const bool is_required = IsNumber(word) || (word.source[0] >= 'A' && word.source[0] <= 'Z');
     (is_required ? required_matches : other_matches)

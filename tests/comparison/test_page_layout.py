@@ -31,7 +31,7 @@ def build_pages(line_count, margin_format, margin_y, first_number=1):
     "margin_format, margin_y, first_number",
     [
         ("Supply Agreement - {}", 30, 1),
-        ("Supply Agreement {}", 30, 0),
+        ("Supply Agreement | {}", 30, 0),
         ("A-{}", 30, 1),
         ("{} | Confidential", 810, 1),
         ("Seite {} von 3", 30, 1),
@@ -46,11 +46,29 @@ def test_margin_line_with_a_page_number_is_no_change(
 
 @pytest.mark.parametrize(
     "margin_format, margin_y, first_number",
-    [("Exhibit A-{}", 760, 1), ("Invoice {}", 810, 1), ("Purchase order - {}", 30, 1041)],
+    [
+        ("Exhibit A-{}", 760, 1),
+        ("Exhibit A-{}", 810, 1),
+        ("Rent Statement for Apartment {}", 810, 1),
+        ("Plaintiff's Exhibit {}", 30, 1),
+        ("Purchase order - {}", 30, 1041),
+    ],
 )
 def test_rising_number_of_a_title_is_kept(margin_format, margin_y, first_number):
     text = convert(build_pages(20, margin_format, margin_y, first_number))["text"]
     assert all(margin_format.format(first_number + index) in text for index in range(3))
+
+
+def test_large_title_keeps_its_number_after_a_dash():
+    def paint(canvas):
+        page_number = canvas.getPageNumber()
+        for index in range(3):
+            canvas.drawString(60, 700 - 14 * index, LINES[3 * page_number + index])
+        canvas.setFontSize(18)
+        canvas.drawString(60, 800, f"Apartment - {page_number}")
+
+    text = convert(draw_pdf(*[paint] * 3))["text"]
+    assert all(f"Apartment - {number}" in text for number in (1, 2, 3))
 
 
 def test_letter_is_a_bullet_only_before_a_tab(tmp_path):

@@ -219,29 +219,37 @@ struct NumberedText {
   int number = 0;
 };
 
-// Splits a row such as "Supply Agreement - 3", "A-3" or "Seite 3 von 9". At the top of a page, such
-// a row can be a title, unless it is in the margin.
+// Splits a row such as "Supply Agreement - 3", "A-3" or "Seite 3 von 9". Without a separator, or at
+// the top outside the margin, the row can be a title, such as "Apartment 3" or "Exhibit A-3".
 std::optional<NumberedText> SplitPossiblePageNumber(const MarginRow& row, bool is_top) {
   static const std::regex kNamedNumber(
       R"(^(.*\b(?:Seite|P(?:a|á)gina|Side|Sida|Strona) )(\d{1,4})(?:( (?:von|de|di|van|af|av|z) )\d+| ?/ ?\d+)?(\D*)$)");
-  static const std::regex kLastNumber(R"(^(.*(?:[-|]|–|—|•|·) ?|\S.* \S*[A-Za-z] )(\d{1,4})()()$)");
-  static const std::regex kFirstNumber(R"(^()(\d{1,4})()( ?(?:[-|]|–|—|•|·) \D.*)$)");
+  static const std::regex kLastNumber(R"(^(.* (?:[-|]|–|—|•|·) )(\d{1,4})()()$)");
+  static const std::regex kAttachmentPage(R"(^([A-Z]{1,2}-)(\d{1,4})()()$)");
+  static const std::regex kFirstNumber(R"(^()(\d{1,4})()( (?:[-|]|–|—|•|·) \D.*)$)");
   std::smatch match;
   if (row.text.size() > kMaxRunningTextBytes || row.text != row.full_text) return std::nullopt;
-  if (!std::regex_match(row.text, match, kNamedNumber) &&
-      ((is_top && row.is_outside_margin) || (!std::regex_match(row.text, match, kLastNumber) &&
-                                             !std::regex_match(row.text, match, kFirstNumber))))
+  const auto is_match = [&](const std::regex& pattern) {
+    return std::regex_match(row.text, match, pattern);
+  };
+  const bool can_be_title = is_top && row.is_outside_margin;
+  if (!is_match(kNamedNumber) && (is_top || !is_match(kAttachmentPage)) &&
+      (can_be_title || (!is_match(kLastNumber) && !is_match(kFirstNumber))))
     return std::nullopt;
   return NumberedText{JoinLines(match.str(1) + match.str(3) + match.str(4)), std::stoi(match[2])};
 }
 
 // Removes a number from a row's `text` if it counts the pages: it does not exceed the page's own,
-// and a page nearby has the same row with its number.
-void RemoveCountingNumbers(std::vector<std::vector<MarginRow>>& pages, bool is_top) {
+// a page nearby has the same row with its number, and the row is no larger than the page's text.
+void RemoveCountingNumbers(std::vector<std::vector<MarginRow>>& pages,
+                           const std::vector<std::vector<TextRow>>& rows_by_page, bool is_top) {
   // By the text and the difference between the page and the number.
   std::map<std::pair<std::string, int>, std::vector<std::pair<int, MarginRow*>>> series;
   for (int index = 0; index < std::ssize(pages); ++index) {
     for (MarginRow& row : pages[index]) {
+      constexpr double kMaxSizeRatio = 1.15;
+      const TextRow& middle_row = rows_by_page[index][(rows_by_page[index].size() - 1) / 2];
+      if (GetLargestWord(*row.row).font_size > kMaxSizeRatio * middle_row[0].font_size) continue;
       const std::optional<NumberedText> numbered = SplitPossiblePageNumber(row, is_top);
       if (numbered && numbered->number > 0 && numbered->number <= index + 1 &&
           numbered->text.size() > 1)
@@ -568,7 +576,7 @@ std::vector<MarginLines> ExtractRunningText(std::span<PageContent* const> pages)
                                   JoinLines(full_text), edge_distance >= kUsualMargin - 1});
       }
     }
-    RemoveCountingNumbers(margins, is_top);
+    RemoveCountingNumbers(margins, rows_by_page, is_top);
     std::map<std::string, bool> is_title_by_text;
     for (int index = 0; index < std::ssize(pages); ++index) {
       for (const MarginRow& row : margins[index]) {

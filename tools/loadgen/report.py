@@ -100,6 +100,7 @@ def build_report(results: Sequence[Result], origin_s: float, deadline_s: float) 
     }
     return {
         "deadline_s": deadline_s,
+        "origin_s": origin_s,
         "elapsed_s": max((result.end_time_s for result in results), default=origin_s) - origin_s,
         "offered_count": len(first_turns),
         "on_time_count": sum(list_values(first_turns, "is_on_time")),

@@ -548,3 +548,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A 503 said "Nothing was changed", and the change took effect](refusal-denied-a-stored-change.md)
 - [A shaded cell of a Word table read as empty](shaded-word-cell-read-as-empty.md)
 - [A clock that was ahead hid missed backups](fast-clock-hid-missed-backups.md)
+- [A download was cut after 30 s, although it made progress](slow-download-was-cut.md)
+- [Replies, exports, comparisons and tables took a node past its memory bound](working-memory-was-not-reserved.md)

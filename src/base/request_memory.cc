@@ -10,13 +10,13 @@ RequestMemory& RequestMemory::GetProcessMemory() {
   return *kMemory;
 }
 
-Result<RequestMemory::Reservation> RequestMemory::TryReserveBytes(int64_t byte_count) {
+Result<RequestMemory::Reservation> RequestMemory::TryReserveBytes(int64_t byte_count,
+                                                                  int64_t headroom_bytes) {
   const std::scoped_lock lock(mutex_);
-  if (reserved_bytes_ + byte_count - kAllowanceBytes > budget_limit_bytes_) {
+  if (reserved_bytes_ + byte_count + headroom_bytes - kAllowanceBytes > budget_limit_bytes_) {
     return MakeError(ErrorCode::kBusy,
-                     "This node's memory budget has no {} free bytes for the request's body, log "
-                     "probabilities or schema.",
-                     byte_count);
+                     "This node's memory budget has no {} free bytes for this request.",
+                     byte_count + headroom_bytes);
   }
   return AddReservation(byte_count);
 }

@@ -9,7 +9,7 @@
 
 namespace seqsplit {
 
-// The one bound on the memory of a process's request bodies, log probabilities and schemas. The
+// The one bound on the memory of a process's requests: bodies, replies and working memory. The
 // first kAllowanceBytes are beside the memory budget, and the rest comes from it. Thread-safe. See
 // journal/one-memory-bound.md.
 class RequestMemory {
@@ -22,8 +22,9 @@ class RequestMemory {
 
   static RequestMemory& GetProcessMemory();
 
-  // Fails with kBusy if CountBudgetBytes would exceed its limit.
-  Result<Reservation> TryReserveBytes(int64_t byte_count);
+  // Fails with kBusy if CountBudgetBytes would exceed its limit, or would after a further
+  // `headroom_bytes`, which stay free.
+  Result<Reservation> TryReserveBytes(int64_t byte_count, int64_t headroom_bytes = 0);
   // Ignores the limit. For small amounts, which large requests must not crowd out.
   Reservation ReserveBytes(int64_t byte_count);
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "base/request_memory.h"
 #include "exports/office_package.h"
 
 namespace seqsplit {
@@ -173,9 +174,42 @@ class BodyWriter {
   std::map<std::pair<size_t, Revision>, ElementRange> move_ranges_;
 };
 
+// Returns a bound on the memory of the DOM and of its serialization.
+size_t EstimateMemoryBytes(const ExportParagraph& paragraph) {
+  constexpr size_t kElementBytes = 768;  // A paragraph or a run, with its properties.
+  constexpr size_t kLineBytes = 384;     // A break or a tab, and the next text element.
+  constexpr size_t kBytesPerTextByte = 12;
+  const auto estimate_run_bytes = [](std::string_view text) {
+    const size_t line_count = std::ranges::count(text, '\n') + std::ranges::count(text, '\t');
+    return kElementBytes + line_count * kLineBytes + text.size() * kBytesPerTextByte;
+  };
+  size_t byte_count = estimate_run_bytes(paragraph.list_marker);
+  for (const ExportRun& run : paragraph.runs) byte_count += estimate_run_bytes(run.text);
+  return byte_count;
+}
+
+size_t EstimateMemoryBytes(const ExportTable& table) {
+  size_t byte_count = 0;
+  size_t column_count = 0;
+  size_t cell_count = 0;
+  for (const auto& row : table) {
+    column_count = std::max(column_count, row.size());
+    cell_count += row.size();
+    for (const ExportParagraph& cell : row) byte_count += EstimateMemoryBytes(cell);
+  }
+  if (column_count > kMaxColumnCount) return 0;  // AppendTable refuses it.
+  const size_t empty_cell_count = table.size() * column_count - cell_count;
+  return byte_count + empty_cell_count * EstimateMemoryBytes(ExportParagraph());
+}
+
 }  // namespace
 
 Result<std::string> FormatDocx(std::span<const ExportBlock> blocks) {
+  size_t byte_count = 0;
+  for (const ExportBlock& block : blocks)
+    byte_count += std::visit([](const auto& item) { return EstimateMemoryBytes(item); }, block);
+  SEQSPLIT_ASSIGN_OR_RETURN(const RequestMemory::Reservation memory,
+                            RequestMemory::GetProcessMemory().TryReserveBytes(byte_count));
   pugi::xml_document document;
   document.load_string(kEmptyDocument);
   SEQSPLIT_RETURN_IF_ERROR(

@@ -34,7 +34,8 @@ struct ExportParagraph {
 using ExportTable = std::vector<std::vector<ExportParagraph>>;
 using ExportBlock = std::variant<ExportParagraph, ExportTable>;
 
-// Fails with kLimitExceeded if a table has more columns than Word allows.
+// Fails with kLimitExceeded if a table has more columns than Word allows, and with kBusy if
+// the process's RequestMemory cannot hold the document.
 Result<std::string> FormatDocx(std::span<const ExportBlock> blocks);
 
 }  // namespace seqsplit

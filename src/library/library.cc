@@ -246,7 +246,7 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   file.byte_count = bytes.size();
   file.text_byte_count = text.text.size();
   file.page_count =
-      static_cast<int>(std::ranges::count(text.ranges, TextRangeType::kPage, &TypedRange::type));
+      text.text.empty() ? 0 : 1 + static_cast<int>(std::ranges::count(text.text, '\f'));
   SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, file, [&]() -> Status {
     if (source != nullptr) {  // The write is logged by now.
       SEQSPLIT_ASSIGN_OR_RETURN(const auto source_table, ListFiles(source->owner_id));

@@ -47,7 +47,7 @@ class Library final : public LibraryReader {
   // Returns the stored file once it is committed, and every node lists it. `file` needs
   // `owner_id`, which is a matter's or that of `user`, and `name`. Without an `id` it gets a new
   // one. If the owner has that ID already, the stored file is returned unchanged. `revision` is a
-  // minimum. `text` is a result of BuildFileText, or empty. Fails with kInvalidArgument for an
+  // minimum. `text` can be empty. Fails with kInvalidArgument for an
   // internal purpose.
   Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
                              const FileText& text);

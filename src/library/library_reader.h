@@ -40,20 +40,8 @@ struct Matter {
   MatterRole role = MatterRole::kRead;  // Of the user for whom it was read, if any.
 };
 
-enum class TextRangeType : uint8_t { kPage, kComment, kDeletion, kInsertion };
-
-// The bytes [begin, end) of a file's text. The range of a comment or change includes its notation.
-struct TypedRange {
-  TextRangeType type = TextRangeType::kPage;
-  size_t begin = 0;
-  size_t end = 0;
-
-  bool operator==(const TypedRange&) const = default;
-};
-
 struct FileText {
-  std::string text;                // As in Document.
-  std::vector<TypedRange> ranges;  // By type, then by position. The nth kPage range is page n.
+  std::string text;  // As in Document.
   std::vector<std::string> warnings;
 };
 

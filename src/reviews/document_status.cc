@@ -37,6 +37,7 @@ Review AddDocumentStatus(const ReviewStore& store, Library& library, Review revi
       continue;
     }
     document.has_file = true;
+    document.file_text_byte_count = file->text_byte_count;
     if (is_table) document.name = GetFileLabel(*file);
     if (listed == table->files.end()) table = library.ListFiles(file->owner_id).value_or(table);
   }

@@ -22,6 +22,7 @@ struct ReviewDocument {
   std::string text;
   std::vector<std::string> warnings;  // Of its conversion.
   bool has_file = false;  // Set by AddDocumentStatus if `file_id` is readable now. Not stored.
+  size_t file_text_byte_count = 0;  // Likewise.
 };
 
 struct ReviewColumn {
@@ -49,8 +50,9 @@ struct Review {
   // The remaining fields are set if `columns` is empty.
   std::string question;
   std::vector<DocumentSection> sections;
-  int context_token_limit = 0;  // At the creation, so that every run makes the same requests.
-  int64_t revision = 0;         // Of the definition. Its file has it as an attribute.
+  int context_token_limit = 0;   // At the creation, so that every run makes the same requests.
+  int64_t revision = 0;          // Of the definition. Its file has it as an attribute.
+  std::shared_ptr<void> memory;  // As in StoredDefinition. Not stored.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewDocument, id, name, file_id, text, warnings)

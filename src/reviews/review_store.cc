@@ -103,6 +103,16 @@ std::unexpected<Error> MakeContentionError(std::string_view id) {
                    id, kMaxReadAttemptCount);
 }
 
+// Large requests must not crowd out a small definition, so that is never refused.
+Result<RequestMemory::Reservation> ReserveDefinitionMemory(const FileInfo& file) {
+  constexpr int64_t kCopyCount = 5;  // The bytes, their JSON, the review, and a reply in two forms.
+  constexpr int64_t kMaxSmallDefinitionBytes = 128 << 10;
+  RequestMemory& memory = RequestMemory::GetProcessMemory();
+  const auto byte_count = static_cast<int64_t>(file.byte_count);
+  if (byte_count <= kMaxSmallDefinitionBytes) return memory.ReserveBytes(kCopyCount * byte_count);
+  return memory.TryReserveBytes(kCopyCount * byte_count);
+}
+
 }  // namespace
 
 // Every release stores only the message.
@@ -150,13 +160,14 @@ Result<StoredDefinition> ReviewStore::ReadDefinition(std::string_view purpose,
     SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, ListFiles(purpose, id));
     auto file = files.begin();
     for (; file != files.end(); ++file) {
+      SEQSPLIT_ASSIGN_OR_RETURN(RequestMemory::Reservation memory, ReserveDefinitionMemory(*file));
       const Result<std::string> bytes = library_.ReadBytes(*file);
       if (!bytes && bytes.error().code == ErrorCode::kNotFound) break;  // It was replaced.
       if (!bytes) return std::unexpected(bytes.error());
       json content = ParseStoredObject(*bytes);
       if (IsValidDefinition(content)) {
         content["id"] = id;
-        return StoredDefinition{std::move(content), GetPublicRevision(*file)};
+        return StoredDefinition{std::move(content), GetPublicRevision(*file), std::move(memory)};
       }
       LogInvalidFile(*file);
     }

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "base/request_memory.h"
 #include "library/library.h"
 #include "reviews/review.h"
 
@@ -15,6 +16,7 @@ namespace seqsplit {
 struct StoredDefinition {
   nlohmann::json content;  // Has an "id" and a "name".
   int64_t revision = 0;
+  RequestMemory::Reservation memory;  // For the content, and the copies that a request makes.
 };
 
 // Returns whether `result` is a cell that failed because FindDocumentFile found no file.
@@ -29,7 +31,7 @@ class ReviewStore {
   // Returns the file of the current definition of each ID.
   Result<std::map<std::string, FileInfo>> ListDefinitions(std::string_view purpose) const;
 
-  // Returns the current definition of `id`. Fails with kNotFound.
+  // Returns the current definition of `id`. Fails with kNotFound, or with kBusy without memory.
   Result<StoredDefinition> ReadDefinition(std::string_view purpose, const std::string& id) const;
 
   // Returns the next definition from the current one, which is null if there is none.

@@ -194,8 +194,7 @@ bool SearchService::ReadPassages(SearchResult& result) {
         hit.text = text->text.substr(hit.begin, hit.end - hit.begin);
         const std::string_view prefix = std::string_view(text->text).substr(0, hit.begin);
         hit.leading_space = prefix.substr(prefix.find_last_not_of(" \t\n\f") + 1);
-        for (const TypedRange& range : text->ranges)
-          hit.page_number += range.type == TextRangeType::kPage && range.begin <= hit.begin;
+        hit.page_number = 1 + static_cast<int>(std::ranges::count(prefix, '\f'));
       }
     }
   };

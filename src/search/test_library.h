@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "library/file_text.h"
+#include "library/library_reader.h"
 
 namespace seqsplit {
 
@@ -45,7 +45,7 @@ class TestLibrary final : public LibraryReader {
   Result<FileText> ReadText(const FileInfo& file) override {
     if (!is_readable_) return MakeError(ErrorCode::kUnavailable, "no replica is reachable");
     const std::scoped_lock lock(mutex_);
-    return BuildFileText(texts_.at(file.id), {});
+    return FileText{texts_.at(file.id)};
   }
 
   std::shared_ptr<void> WatchChanges(std::function<void()> listener) override {

@@ -3,11 +3,16 @@
 #include "api/comparison/export_routes.h"
 #include "api/library/library_access.h"
 #include "api/requests/document_conversion.h"
+#include "base/request_memory.h"
 #include "comparison/comparison.h"
 #include "comparison/document_checks.h"
 
 namespace seqsplit {
 namespace {
+
+// The highest measured working memory for each byte of text, which words of one letter take.
+constexpr size_t kComparisonBytesPerTextByte = 112;
+constexpr size_t kCheckBytesPerTextByte = 184;
 
 // Exactly one is set.
 struct DocumentSource {
@@ -47,7 +52,7 @@ RouteResult CreateComparison(RequestContext& context) {
   if (format != "json" && format != "docx") fields.RejectValue("format", R"("json" or "docx")");
   if (const ApiStatus status = fields.Finish(); !status) co_return std::unexpected(status.error());
 
-  // It needs less memory than a conversion may use, so both share one quota.
+  // It also bounds the texts until their working memory is reserved.
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
                                co_await AcquireConversionPermit(context));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Document old_document,
@@ -55,6 +60,10 @@ RouteResult CreateComparison(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Document new_document,
                                co_await LoadDocument(context, new_source));
   co_return co_await context.RunOnWorker([&]() -> ApiResult<HttpResponse> {
+    const size_t text_byte_count = old_document.text.size() + new_document.text.size();
+    SEQSPLIT_ASSIGN_OR_RETURN(const RequestMemory::Reservation memory,
+                              RequestMemory::GetProcessMemory().TryReserveBytes(
+                                  text_byte_count * kComparisonBytesPerTextByte));
     const Comparison comparison(old_document.text, new_document.text);
     if (format == "docx") {
       SEQSPLIT_ASSIGN_OR_RETURN(std::string bytes, comparison.FormatTrackedChanges());
@@ -76,6 +85,9 @@ RouteResult CreateCheck(RequestContext& context) {
                                co_await AcquireConversionPermit(context));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const Document document, co_await LoadDocument(context, source));
   co_return co_await context.RunOnWorker([&]() -> ApiResult<HttpResponse> {
+    SEQSPLIT_ASSIGN_OR_RETURN(const RequestMemory::Reservation memory,
+                              RequestMemory::GetProcessMemory().TryReserveBytes(
+                                  document.text.size() * kCheckBytesPerTextByte));
     SEQSPLIT_ASSIGN_OR_RETURN(const auto findings, CheckDocument(document.text));
     return BuildJsonResponse(FormatFindingsJson(findings, document.warnings));
   });

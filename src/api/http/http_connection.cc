@@ -225,7 +225,7 @@ class BeastExchange final : public HttpExchange {
   }
 
   Awaitable<void> Write(std::string bytes) {
-    connection_.tcp.expires_after(connection_.limits.write_timeout);
+    connection_.tcp.expires_never();  // TCP_USER_TIMEOUT counts from the last accepted byte.
     const auto [error, byte_count] = co_await connection_.StartOperation([&bytes](auto& stream) {
       return asio::async_write(stream, asio::buffer(bytes), kUseTuple);
     });
@@ -290,8 +290,8 @@ Awaitable<bool> AcceptTls(Connection& connection, asio::ssl::context& tls_contex
 Awaitable<void> ServeConnection(asio::ip::tcp::socket socket, asio::ssl::context* tls_context,
                                 HttpLimits limits, ExchangeHandler handler) {
   socket.set_option(asio::ip::tcp::no_delay(true));
-  // Ends the connection to a client that has vanished, or has stopped reading while the socket's
-  // buffer still has room. Keep-alive probes cover the wait for an unstreamed answer.
+  // Ends the connection to a client that has vanished, or has stopped reading. Keep-alive
+  // probes cover the wait for an unstreamed answer.
   using UserTimeoutMs = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_USER_TIMEOUT>;
   using KeepAliveIdleSeconds = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_KEEPIDLE>;
   using KeepAliveIntervalSeconds = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_KEEPINTVL>;

@@ -130,12 +130,18 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
     if (sends_text) {
       SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
       SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, file));
-      json body = json::parse(EncodeFileText(text));
-      body.update({{"id", file.id},
-                   {"filename", file.name},
-                   {"label", GetFileLabel(file)},
-                   {"token_count", file.token_count}});
-      return BuildJsonResponse(body);
+      const std::vector<TypedRange> ranges = ListTextRanges(text.text);
+      SEQSPLIT_ASSIGN_OR_RETURN(const SharedQuota::Permit permit,
+                                context.ReserveReplyBytes(context.reserved_body_bytes +
+                                                          ranges.size() * kMaxRangeJsonBytes));
+      HttpResponse response = BuildJsonResponse({{"text", text.text},
+                                                 {"warnings", text.warnings},
+                                                 {"id", file.id},
+                                                 {"filename", file.name},
+                                                 {"label", GetFileLabel(file)},
+                                                 {"token_count", file.token_count}});
+      AppendRangesJson(ranges, response.body);
+      return response;
     }
     // A browser must not render an uploaded HTML file in this origin.
     HttpResponse response{.headers = {{"Content-Type", "application/octet-stream"},

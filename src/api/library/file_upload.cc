@@ -8,7 +8,6 @@
 #include "api/requests/document_conversion.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
-#include "library/file_text.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -330,8 +329,7 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
   }
   co_return co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<FileInfo> {
     FileText text;
-    if (!document.text.empty())
-      text = BuildFileText(std::move(document.text), std::move(document.warnings));
+    if (!document.text.empty()) text = {std::move(document.text), std::move(document.warnings)};
     // `seqsplit sync` deletes its own duplicates.
     if (!IsRepeatable(upload) || !upload.sync_source.is_null())
       return StoreConversion(context, library, upload, text);

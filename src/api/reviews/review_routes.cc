@@ -52,6 +52,7 @@ ApiResult<std::optional<int64_t>> ParseExpectedRevision(const RequestContext& co
 Review ConvertDefinition(const StoredDefinition& definition) {
   Review review = definition.content.get<Review>();
   review.revision = definition.revision;
+  review.memory = definition.memory;
   return review;
 }
 
@@ -98,7 +99,8 @@ ApiResult<HttpResponse> ListDefinitions(RequestContext& context, Library& librar
       if (!is_matter && expiry_times.contains(id)) item["expires_at"] = expiry_times.at(id) / 1000;
       if (purpose == kChecklistPurpose) {
         const Result<StoredDefinition> checklist = store.ReadDefinition(purpose, id);
-        if (!checklist && checklist.error().code == ErrorCode::kUnavailable)
+        if (!checklist && (checklist.error().code == ErrorCode::kUnavailable ||
+                           checklist.error().code == ErrorCode::kBusy))
           return std::unexpected(checklist.error());
         if (!checklist) continue;  // It has been deleted, or `seqsplit doctor` reports its damage.
         item["name"] = checklist->content.at("name");
@@ -185,6 +187,18 @@ ApiStatus PlanSections(const RequestContext& context, int context_token_limit, R
   return {};
 }
 
+// Returns the size of the text and the warnings that requests have given `review`.
+size_t CountTextBytes(const Review& review) {
+  size_t text_byte_count = 0;
+  for (const ReviewDocument& document : review.documents) {
+    text_byte_count += document.text.size();
+    if (!document.file_id.empty()) continue;
+    for (const std::string& warning : document.warnings)
+      text_byte_count += sizeof(warning) + warning.size();
+  }
+  return text_byte_count;
+}
+
 // Completes `review`, which is from ParseReview. `previous` is the one that it replaces, or empty.
 ApiStatus ResolveReview(RequestContext& context, Library& library, const Review& previous,
                         int context_token_limit, Review& review) {
@@ -198,11 +212,9 @@ ApiStatus ResolveReview(RequestContext& context, Library& library, const Review&
   std::erase_if(review.documents, [&](const ReviewDocument& document) {
     return !document_ids.insert(document.id).second;
   });
-  size_t text_byte_count = 0;
-  for (const ReviewDocument& document : review.documents) text_byte_count += document.text.size();
-  if (text_byte_count > kMaxReviewBodyBytes) {
+  if (CountTextBytes(review) > kMaxReviewBodyBytes) {
     return MakeError(ErrorCode::kLimitExceeded,
-                     "The documents' text exceeds {} bytes. Store them as files.",
+                     "The documents' text and warnings exceed {} bytes. Store them as files.",
                      kMaxReviewBodyBytes);
   }
   if (review.name.empty()) review.name = review.documents.front().name;
@@ -272,7 +284,9 @@ RouteResult StartRun(std::shared_ptr<SharedQuota> run_quota, RequestContext& con
                                co_await run_quota->AcquirePermit(context.principal.id, 1));
   const ReviewStore store = OpenStore(context);
   const auto read_review = [&](Library&) { return ReadReview(context); };
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(const Review review, co_await RunOnLibrary(context, read_review));
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Review review, co_await RunOnLibrary(context, read_review));
+  // A run lasts long, and keeps only one copy.
+  review.memory = RequestMemory::GetProcessMemory().ReserveBytes(CountTextBytes(review));
   const auto read_results = [&](Library&) { return ReadCurrentResults(store, review); };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(ReviewResults results, co_await RunOnLibrary(context, read_results));
   co_return co_await RunReview(context, store, review, std::move(results), is_streamed);

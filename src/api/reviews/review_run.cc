@@ -7,6 +7,7 @@
 #include "api/reviews/internal_client.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/request_memory.h"
 #include "reviews/sections.h"
 
 namespace seqsplit {
@@ -22,6 +23,11 @@ constexpr size_t kMaxOpenStepCount = 56;
 constexpr size_t kOpenStepCountPerNode = 14;
 // Two documents are in prefill while the answers to the others are decoded.
 constexpr size_t kOpenDocumentCountPerNode = 4;
+// An open step has its row's text, its request as JSON and as bytes, and the parser's copy.
+constexpr size_t kStepBytesPerTextByte = 4;
+constexpr size_t kMaxOpenStepBytes = size_t{32} << 20;  // Of one run.
+// A run holds its memory while its steps reserve their bodies and schemas, so it leaves them some.
+constexpr int64_t kStepHeadroomBytes = int64_t{48} << 20;
 constexpr int kMaxUnavailableRetryCount = 30;
 constexpr int kMaxErasedStepRetryCount = 8;
 constexpr std::chrono::seconds kCheckpointInterval(5);
@@ -30,6 +36,17 @@ constexpr std::chrono::milliseconds kEventInterval(50);
 // Computes one result from the answers that it requests. It must be deterministic.
 using Step = std::function<Result<json>(const AnswerGenerator&)>;
 using IndexedTask = std::function<Awaitable<void>(size_t index)>;
+
+// Returns the size of the longest text that one step of `review` reads.
+size_t CountMaxStepTextBytes(const Review& review) {
+  size_t byte_count = 1;
+  for (const DocumentSection& section : review.sections)
+    byte_count = std::max(byte_count, section.end - section.begin);
+  if (review.columns.empty()) return byte_count;
+  for (const ReviewDocument& document : review.documents)
+    byte_count = std::max(byte_count, document.text.size() + document.file_text_byte_count);
+  return byte_count;
+}
 
 // Used on the request's strand only.
 class ReviewRun {
@@ -47,7 +64,13 @@ class ReviewRun {
   RouteResult RunSteps() {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead cluster, co_await context_.ReadStatus());
     const size_t node_count = std::max<size_t>(json::parse(cluster.json).at("nodes").size(), 1);
-    const size_t step_count = std::min(kOpenStepCountPerNode * node_count, kMaxOpenStepCount);
+    const size_t step_bytes = kStepBytesPerTextByte * CountMaxStepTextBytes(review_);
+    max_open_step_count_ = std::clamp<size_t>(kMaxOpenStepBytes / step_bytes, 1, kMaxOpenStepCount);
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(
+        const RequestMemory::Reservation memory,
+        RequestMemory::GetProcessMemory().TryReserveBytes(
+            static_cast<int64_t>(max_open_step_count_ * step_bytes), kStepHeadroomBytes));
+    const size_t step_count = std::min(kOpenStepCountPerNode * node_count, max_open_step_count_);
     open_document_count_ =
         std::clamp<size_t>(step_count / std::max<size_t>(review_.columns.size(), 1), 1,
                            kOpenDocumentCountPerNode * node_count);
@@ -248,7 +271,7 @@ class ReviewRun {
     const IndexedTask fill_cell = [&](size_t index) {
       return FillCell(document, text, *columns[index]);
     };
-    co_await RunTasks(columns.size(), kMaxOpenStepCount, fill_cell);
+    co_await RunTasks(columns.size(), max_open_step_count_, fill_cell);
   }
 
   Awaitable<void> FillCell(const ReviewDocument& document, const Result<ReviewDocumentText>& text,
@@ -324,6 +347,7 @@ class ReviewRun {
   ReviewResults results_;
   const bool is_streamed_;
   InternalClient client_{context_};
+  size_t max_open_step_count_ = 1;
   size_t open_document_count_ = 1;
   ReviewResults unstored_results_;
   std::string events_;  // Not sent yet.

@@ -4,6 +4,7 @@
 
 #include "api/answers/answer.h"
 #include "api/library/library_access.h"
+#include "base/request_memory.h"
 #include "cluster/timing.h"
 #include "grammar/automaton_cache.h"
 
@@ -90,6 +91,7 @@ Awaitable<ApiStatus> RequestContext::ReserveBodyBytes(size_t byte_count) {
   }
   body_permit = std::move(share_permit);
   memory_permits.assign(1, memory_permit);
+  reserved_body_bytes = byte_count;
   co_return ApiStatus();
 }
 
@@ -120,6 +122,15 @@ Awaitable<ApiStatus> RequestContext::ReserveDerivedBytes(size_t byte_count) {
       co_await quota.AcquirePermit(principal.id, byte_count, flex_deadline));
   memory_permits.push_back(std::move(permit));
   co_return ApiStatus();
+}
+
+ApiResult<SharedQuota::Permit> RequestContext::ReserveReplyBytes(size_t byte_count) const {
+  if (logprob_permit || byte_count <= reserved_body_bytes + kMaxSmallBodyBytes) return nullptr;
+  byte_count -= reserved_body_bytes;
+  ApiResult<SharedQuota::Permit> permit = services.reply_quota.TryAcquirePermit(
+      principal.id, std::min(byte_count, kMaxReplyPermitBytes));
+  if (permit || (!accepts_flex && !access->HasStartedChange())) return permit;
+  return RequestMemory::GetProcessMemory().ReserveBytes(static_cast<int64_t>(byte_count));
 }
 
 HttpResponse BuildChangeResponse(const ChangeApplied& change, json body) {

@@ -33,6 +33,7 @@ inline constexpr size_t kMaxUncountedBodyBytes = size_t{8} << 10;
 inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
 // With the quota of small bodies, this is RequestMemory::kAllowanceBytes.
 inline constexpr size_t kMaxLargeBodyMemoryBytes = size_t{104} << 20;
+inline constexpr size_t kMaxReplyPermitBytes = size_t{96} << 20;  // For one person.
 // Counts each possible token of each choice, and each of its alternatives.
 inline constexpr size_t kMaxRequestLogprobCount = 1'400'000;
 // A read also holds the record, and a Responses stream's four end events.
@@ -68,6 +69,11 @@ struct ApiServices {
   // A large body also counts in one of body_quota and flex_file_quota.
   SharedQuota body_quota{"bytes of large request bodies", kMaxLargeBodyMemoryBytes,
                          size_t{64} << 20, /*reserved_amount=*/size_t{8} << 20};
+  SharedQuota reply_quota{"bytes of replies that are being sent",
+                          4 * kMaxReplyPermitBytes,
+                          kMaxReplyPermitBytes,
+                          /*reserved_amount=*/size_t{32} << 20,
+                          {.unit_bytes = 1}};
   SharedQuota conversion_quota{"open file conversions", 4, 3};
   SharedQuota logprob_quota{"log probabilities of large requests",
                             kMaxRequestLogprobCount,
@@ -119,6 +125,7 @@ struct RequestContext {
   std::chrono::steady_clock::time_point last_byte_time;
   SharedQuota::Permit body_permit;  // Of body_quota, flex_file_quota or overflow_body_quota.
   std::vector<SharedQuota::Permit> memory_permits;  // Of the two memory quotas.
+  size_t reserved_body_bytes = 0;                   // By ReserveBodyBytes.
   SharedQuota::Permit logprob_permit;               // Lasts until the reply has been sent.
   SharedQuota::Permit flex_permit;
   std::optional<std::chrono::steady_clock::time_point> flex_deadline;  // Set with flex_permit.
@@ -173,11 +180,16 @@ struct RequestContext {
   // deadline.
   Awaitable<ApiStatus> ReserveDerivedBytes(size_t byte_count);
 
+  // Reserves what the request's permits do not cover of a reply of `byte_count` bytes, while the
+  // reply is sent. Fails as busy, but never for a request that can have had an effect.
+  ApiResult<SharedQuota::Permit> ReserveReplyBytes(size_t byte_count) const;
+
   // Frees the body and its permits, before a long wait.
   void ReleaseBody() {
     std::string().swap(body);
     body_permit.reset();
     memory_permits.clear();
+    reserved_body_bytes = 0;
   }
 
   // Returns the result of `function`, which runs as a job of a worker pool, and which gives the

@@ -316,6 +316,14 @@ Awaitable<void> Router::HandleExchange(HttpExchange& exchange, std::string clien
     result = std::unexpected(route.error());
   }
 
+  // Public replies are static, and an admin's, such as a backup's, must not depend on staff's load.
+  ApiResult<SharedQuota::Permit> reply_permit;
+  if (result && (*route)->access == Access::kUser && exchange.GetSentStatus() == 0) {
+    std::string().swap(context.body);
+    reply_permit = context.ReserveReplyBytes(result->body.size());
+    if (!reply_permit) result = std::unexpected(reply_permit.error());
+  }
+
   HttpResponse response = result ? std::move(*result) : BuildErrorResponse(result.error());
   const int status = exchange.GetSentStatus() != 0 ? exchange.GetSentStatus() : response.status;
   const std::string route_name = route ? (*route)->method + " " + (*route)->path_pattern : "none";

@@ -22,3 +22,6 @@ A coloured `\cb` is now rewritten to the shading that LibreOffice keeps, so it s
 Patterns and shapes still count for the whole file. Test: `test_rtf_white_text_is_read_only_on_its_own_background`.
 
 **Failed attempt.** LibreOffice as the layout engine of HTML: its PDF of white text over a black box with `z-index: -1` had no legible text, although a browser shows it. That would lose visible words.
+
+**Regression, found by the tester of that fix.** macOS writes a transparent background as black, so pasted black text was left out as hidden. `\cb` is no longer rewritten in a file where one is black, undefined or close to a text's colour.
+Such a file's white text is read with the warning, as before. Test: `test_rtf_background_hides_no_text`.

@@ -469,3 +469,11 @@ def test_word_cell_that_only_its_fill_marks_is_shaded(fills, expected):
         for text, fill in zip(["Roof", "", ""], fills, strict=True)
     )
     assert convert(build_docx(f"<w:tbl><w:tr>{cells}</w:tr></w:tbl>"))["text"] == expected
+
+
+@pytest.mark.parametrize("background", [rb"\cb2", rb"\cb3", rb"\cb9"])
+def test_rtf_background_hides_no_text(background):
+    """macOS writes a transparent background as black, with an alpha in a second color table."""
+    colors = rb"{\colortbl;\red0\green0\blue0;\red0\green0\blue0;\red90\green0\blue90;}"
+    body = rb"%b \cf1 Rent \cf3 Fee\par}" % background
+    assert convert(rb"{\rtf1" + colors + body)["text"].split() == ["Rent", "Fee"]

@@ -209,3 +209,9 @@ def test_text_of_five_percent_opacity_is_read():
 
     document = convert(draw_pdf(paint))
     check_known_issue("VOID" in document["text"], document["warnings"])
+
+
+@mark_known_issue("only the readers of PDF and Word files mark a cell by its fill")
+def test_html_cell_that_only_its_fill_marks_is_shaded():
+    text = convert(build_page("", "<table><tr><td>Roof<td bgcolor=gray><td></table>"))["text"]
+    check_known_issue("[shaded]" in text, text)

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <charconv>
+#include <functional>
 #include <map>
 #include <set>
 #include <span>
@@ -89,9 +91,29 @@ int GetColor(std::span<const int> colors, const Token& token) {
 }
 
 // LibreOffice ignores the background "\cb", but keeps the shading "\chcbpat". A file with both
-// can give them different colors.
+// can give them different colors. A background must not hide text: Word ignores it too, and macOS
+// writes a transparent one as black or in the color of a text.
 bool CanRewriteBackgrounds(std::span<const Token> tokens) {
-  return std::ranges::count(tokens, "chcbpat", &Token::word) == 0;
+  constexpr int kMinChannelDifference = 32;
+  constexpr size_t kMaxTextColorCount = 256;
+  const std::vector<int> colors = ReadColorTable(tokens);
+  std::set<int> text_colors = {0}, background_colors;
+  for (const Token& token : tokens) {
+    const int color = GetColor(colors, token);
+    if (token.word == "chcbpat") return false;
+    if (color == kWhite || token.parameter == 0) continue;
+    if (token.word == "cf") text_colors.insert(std::max(color, 0));
+    if (token.word == "cb") background_colors.insert(std::max(color, 0));
+  }
+  const auto are_similar = [](int first, int second) {
+    return std::ranges::all_of(std::array{0, 8, 16}, [&](int shift) {
+      return std::abs((first >> shift & 0xFF) - (second >> shift & 0xFF)) < kMinChannelDifference;
+    });
+  };
+  return text_colors.size() <= kMaxTextColorCount &&
+         std::ranges::none_of(background_colors, [&](int background) {
+           return std::ranges::any_of(text_colors, std::bind_front(are_similar, background));
+         });
 }
 
 class RtfRewriter {

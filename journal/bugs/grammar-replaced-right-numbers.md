@@ -51,3 +51,5 @@ Wrong answers of Granite 3.3 2B, greedy, for 72 model-written prompts in nine la
 **Open.** A tool's argument, and a value of a text with more than 16 such numbers, can still be miscopied. In an English sentence, "1.250" is a decimal number.
 
 **Tests.** `src/api/requests/number_instruction_test.cc` requires the exact value for each spelling that the test of the old rule had. That test cannot hold under the current rule, since its inputs are those of `NeverReplacesAValidNumber`.
+
+**Regression, found by the tester of that fix.** The 2B wrote the string "123456789" for "CPF 123.456.789-09", whose value was stated. A number with several points now needs decimals or a currency, and one that is joined to other characters is left out.

@@ -94,14 +94,14 @@ std::string_view FindSentence(std::string_view text, std::string_view number) {
 // word of German, Dutch, Danish, Spanish, Portuguese or Italian. Uses no Unicode table, whose
 // version would decide tokens.
 bool IsInDecimalCommaLanguage(std::string_view sentence) {
-  static const std::set<std::string_view> kEnglishWords = {"The", "the",  "and",   "are",  "at",
-                                                           "by",  "from", "shall", "that", "this",
-                                                           "to",  "with", "What"};
+  static const std::set<std::string_view> kEnglishWords = {
+      "The",   "the",  "and",   "are",  "at",   "by", "from", "has", "of",
+      "which", "will", "shall", "that", "this", "to", "with", "What"};
   // Omits the particles of names, such as "de" and "von", and English homographs such as "die".
   static const std::set<std::string_view> kOtherWords = {
-      "Das",  "Der",  "Het", "af",    "auf", "che", "das",  "dem",  "een", "ein",  "eine",
-      "er",   "es",   "hat", "heeft", "het", "il",  "ist",  "mit",  "og",  "para", "por",
-      "sind", "sono", "tem", "uma",   "una", "und", "voor", "wird", "zijn"};
+      "Das",  "Der",  "Het",  "af",  "auf",   "che", "das", "dem",  "een",  "ein",
+      "eine", "er",   "es",   "hat", "heeft", "het", "il",  "ist",  "mit",  "og",
+      "por",  "sind", "sono", "tem", "uma",   "una", "und", "voor", "wird", "zijn"};
   bool has_other_word = false;
   for (std::string_view rest = sentence; !rest.empty();) {
     const std::string_view word = rest.substr(0, rest.find_first_of(" \t\"(>"));
@@ -114,6 +114,17 @@ bool IsInDecimalCommaLanguage(std::string_view sentence) {
         (has_accent && (is_lower_case || sentence.contains("m²"))) || kOtherWords.contains(word);
   }
   return has_other_word;
+}
+
+// Returns whether the number between `before` and `after` is a part of an identifier, such as
+// "CH-1.250/7" or "Nr. 4.100", or an amount in a currency with a decimal point.
+bool IsIdentifierOrDollarAmount(std::string_view before, std::string_view after) {
+  constexpr std::string_view kPrefixes[] = {"-", "/", "$", "£", "Nr. ", "No. ", "nº ", "§ "};
+  return (!before.empty() && IsLetter(before.back())) ||
+         std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return before.ends_with(prefix); }) ||
+         ((after.starts_with('-') || after.starts_with('/')) &&
+          StartsWithAsciiDigit(after.substr(1)));
 }
 
 // `number` is a view of `prompt`, and has a "," or "." at `offset`.
@@ -212,14 +223,14 @@ std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text) {
     if (!HasPointGroups(number) || IsInDelimitedRow(text, number) || after.starts_with('%') ||
         after.starts_with(" %") || after.starts_with("\u00A0%"))
       return true;
-    const auto point_count = std::ranges::count(number, '.');
-    if ((number.contains(',') || point_count > 1) && IsEuroAmount(text, number)) return false;
+    if (IsEuroAmount(text, number) && number.find('.') != number.find_last_of(",.")) return false;
+    const bool has_several_points = number.find('.') != number.rfind('.');
     // "4.125,36" can be the first two fields of a row or an array.
     const bool can_be_fields =
-        point_count == 1 && (before.empty() || std::string_view("\n[(").contains(before.back()));
-    if (number.contains(',') ? !can_be_fields : point_count == 2) return false;
-    // Three points can be those of an IPv4 address.
-    return point_count > 1 || has_comma_groups ||
+        !has_several_points && (before.empty() || std::string_view("\n[(").contains(before.back()));
+    if (number.contains(',') && !can_be_fields) return false;
+    // Without a currency or decimals, several points can be those of an identifier or an address.
+    return has_several_points || has_comma_groups || IsIdentifierOrDollarAmount(before, after) ||
            !IsInDecimalCommaLanguage(FindSentence(text, number));
   });
   return numbers;

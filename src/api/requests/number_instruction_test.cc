@@ -30,7 +30,7 @@ TEST(NumberInstructionTest, StatesTheValueOfEachNumberWhosePointsSeparateGroups)
            {"12.975.300,25 EUR", {12975300.25}},
            {"Total: 12.975.300,25", {12975300.25}},
            {"12.975.300,25", {12975300.25}},
-           {"1.975.000", {1975000}},
+           {"EUR 1.975.000", {1975000}},
            {"1.250 € und 80,50 €", {1250}},
            {"Die Fläche beträgt 1.250 m².", {1250}},
            {"Nutzfläche: 2.115 m²", {2115}},
@@ -45,7 +45,9 @@ TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
        {"Acme,4.125,36", "rate,months\n4.125,36", "[4.125,36]", "[4.125,4.250,4.375]",
         "48.137,11.575", "EUR 1.085 for a dollar", "EUR 1.085 per pound, and a fee of 80,50 €",
         "0.125 € und 80,50 €", "The parcel has 2.375 acres.", "| Société Générale | 101.250 |",
-        "Banco de Chile 98.125", "Punch die: Ø 1.250 in", "Der Server ist 192.168.100.200"}) {
+        "Banco de Chile 98.125", "CPF 123.456.789-09", "UID CHE-123.456.789",
+        "Das Patent ist EP 1.234.567", "Das Aktenzeichen ist 1.250/27", "Punch die: Ø 1.250 in",
+        "Der Server ist 192.168.100.200"}) {
     EXPECT_EQ(ListStatedValues(content), std::vector<double>()) << content;
   }
 }

@@ -10,6 +10,6 @@
 
 **Cost.** `old_page`, `new_page` and a finding's `page` can be null, also for a dense PDF of one page. Stored files keep the text of their first conversion.
 
-**Second fix.** The tester of these fixes found that the titles "Apartment 2" and "Exhibit A-2" lost their numbers, and that a further "| Service fee | $1,000 |" below a repeated heading was dropped. A page number now needs a separator between spaces, or is a whole footer such as "A-2", and its row is no larger than the text. Only a table's first row can be its heading, and not with an amount. So "Supply Agreement 2" and a heading's second row are listed as changes again, which loses nothing.
+**Second fix.** The tester of these fixes found that the titles "Apartment 2" and "Exhibit A-2" lost their numbers, and that a further "| Service fee | $1,000 |" below a repeated heading was dropped. A page number now needs a separator between spaces, or is a whole footer such as "A-2", and its row is no larger than the text. Only a table's first row can be its heading, and not with an amount. So "Supply Agreement 2" and a heading's second row are listed as changes again, which loses nothing. An "o" stays a letter in a column with other letters.
 
 **Tests.** `tests/comparison/test_page_layout.py`, `ComparisonTest.IgnoresLayoutAndTypography`, `GivesNoPageInALongTextWithoutPageBreaks`.

@@ -89,7 +89,17 @@ def test_change_in_a_long_docx_without_page_breaks_has_no_page(tmp_path):
     assert (change["old_page"], change["new_page"]) == (None, None)
 
 
-def build_option_list(bullets, font):
+@pytest.mark.parametrize("labels", ["mnop", "xo"])
+def test_letter_among_other_labels_is_no_bullet(labels):
+    def paint(canvas):
+        for index, label in enumerate(labels):
+            canvas.drawString(72, 700 - 16 * index, label)
+            canvas.drawString(100, 700 - 16 * index, f"Payment plan {index + 1}")
+
+    assert "•" not in convert(draw_pdf(paint))["text"]
+
+
+def build_option_list(bullets, font, separator=""):
     """Returns a DOCX with one list item for each of `bullets`."""
     definitions = instances = body = ""
     for index, (bullet, text) in enumerate(zip(bullets, ["Tenant", "Landlord"], strict=True), 1):
@@ -100,7 +110,7 @@ def build_option_list(bullets, font):
         )
         instances += f'<w:num w:numId="{index}"><w:abstractNumId w:val="{index}"/></w:num>'
         properties = f'<w:numPr><w:ilvl w:val="0"/><w:numId w:val="{index}"/></w:numPr>'
-        body += build_paragraph(text, properties=properties)
+        body += build_paragraph(text, properties=properties) + separator
     return build_docx(body, numbering=definitions + instances)
 
 
@@ -111,3 +121,9 @@ def build_option_list(bullets, font):
 def test_swapped_bullets_are_changes_if_they_state_a_choice(tmp_path, bullets, font, change_count):
     files = [build_option_list(order, font) for order in (bullets, bullets[::-1])]
     assert len(compare_contents(tmp_path, *files)) == change_count
+
+
+def test_bullet_of_a_distant_list_states_no_choice(tmp_path):
+    prose = 10 * build_paragraph("It is agreed.")
+    files = [build_option_list(bullets, "Arial", prose) for bullets in ("○○", "○●")]
+    assert compare_contents(tmp_path, *files) == []

@@ -80,7 +80,29 @@ DocxNumbering::DocxNumbering(const DocxPackage& package, const DocxStyles& style
 std::string DocxNumbering::NumberParagraph(pugi::xml_node properties) {
   const auto [list, level_index] = ResolveListLevel(properties);
   if (list.definition) last_paragraph_level_ = {list, level_index};
-  return NumberItem(list, level_index);
+  std::string label = NumberItem(list, level_index);
+  const pugi::xml_node paragraph = properties.parent();
+  // The options of a choice are near each other, or each is in a table's cell.
+  if (label == "•" || GetNumberFormat(list.GetLevel(level_index)) != "bullet" ||
+      std::string_view(paragraph.parent().name()) == "tc")
+    return label;
+  return FormatBullet(label, ListNearbyBullets(paragraph, level_index));
+}
+
+std::set<std::string> DocxNumbering::ListNearbyBullets(pugi::xml_node paragraph, int level_index) {
+  constexpr int kMaxDistance = 8;
+  std::set<std::string> bullets;
+  for (const bool is_forward : {false, true}) {
+    pugi::xml_node sibling = paragraph;
+    for (int distance = 0; distance < kMaxDistance && sibling; ++distance) {
+      sibling = is_forward ? sibling.next_sibling() : sibling.previous_sibling();
+      const auto [list, index] = ResolveListLevel(sibling.child("pPr"));
+      const pugi::xml_node level = list.GetLevel(index);
+      if (level && index == level_index && GetNumberFormat(level) == "bullet")
+        bullets.insert(ReadBullet(level));
+    }
+  }
+  return bullets;
 }
 
 std::string DocxNumbering::NumberField(const std::string& instruction, pugi::xml_node element) {

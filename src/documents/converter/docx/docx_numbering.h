@@ -46,6 +46,9 @@ class DocxNumbering {
   // Returns the paragraph's list and level index, from its properties or else its styles.
   std::pair<List, int> ResolveListLevel(pugi::xml_node properties);
 
+  // Returns the bullets at `level_index` of the paragraphs around `paragraph`.
+  std::set<std::string> ListNearbyBullets(pugi::xml_node paragraph, int level_index);
+
   // Counts an item at `level_index` of `list`, and returns its label.
   std::string NumberItem(const List& list, int level_index);
 

@@ -4,6 +4,7 @@
 #include <unicode/normalizer2.h>
 #include <unicode/ubidi.h>
 
+#include <cctype>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -277,12 +278,26 @@ void ReplaceLetterBullets(std::span<Word> words) {
     if (std::abs(next.box.bottom - word.box.bottom) > word.font_size / 2) return std::nullopt;
     return next.box.left - word.box.right;
   };
+  std::vector<Word*> candidates;
+  std::set<double> label_positions;  // Of other letters. Among those, "o" is a label or a state.
   for (size_t index = 0; index < words.size(); ++index) {
-    if (words[index].text != "o" || measure_gap(index - 1)) continue;
+    Word& word = words[index];
+    if (word.text.size() != 1 || std::isalpha(static_cast<uint8_t>(word.text[0])) == 0 ||
+        measure_gap(index - 1))
+      continue;
     // In a justified line, all spaces are wide.
     const double gap = measure_gap(index).value_or(0);
-    if (gap >= kMinTabEm * words[index].font_size && gap > 2 * measure_gap(index + 1).value_or(0))
-      words[index].text = "•";
+    if (gap < kMinTabEm * word.font_size || gap <= 2 * measure_gap(index + 1).value_or(0)) continue;
+    if (word.text == "o") {
+      candidates.push_back(&word);
+    } else {
+      label_positions.insert(word.box.left);
+    }
+  }
+  for (Word* word : candidates) {
+    const double tolerance = word->font_size / 2;
+    const auto label = label_positions.lower_bound(word->box.left - tolerance);
+    if (label == label_positions.end() || *label > word->box.left + tolerance) word->text = "•";
   }
 }
 

@@ -53,3 +53,4 @@ Wrong answers of Granite 3.3 2B, greedy, for 72 model-written prompts in nine la
 **Tests.** `src/api/requests/number_instruction_test.cc` requires the exact value for each spelling that the test of the old rule had. That test cannot hold under the current rule, since its inputs are those of `NeverReplacesAValidNumber`.
 
 **Regression, found by the tester of that fix.** The 2B wrote the string "123456789" for "CPF 123.456.789-09", whose value was stated. A number with several points now needs decimals or a currency, and one that is joined to other characters is left out.
+A schema with a string also says "Copy the text of strings unchanged." Of 16 quotations beside a number, 4 kept the amount's spelling with the short sentence alone, 8 with the values, and 12 with both sentences. The amount in millions is now wrong in both its schemas: 3 of 144.

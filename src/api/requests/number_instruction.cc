@@ -58,7 +58,10 @@ ChatOptions AddNumberInstruction(ChatOptions options, std::span<const ChatMessag
   if (instruction.contains(kNumberType)) {
     const size_t offset = instruction.find('{');
     ordered_json schema = ordered_json::parse(instruction.substr(offset));
-    AppendInstruction(schema, FormatNumberValues(messages));
+    std::string number_values = FormatNumberValues(messages);
+    if (!number_values.empty() && instruction.contains(R"("string")"))
+      number_values.insert(0, "Copy the text of strings unchanged. ");
+    AppendInstruction(schema, number_values);
     instruction.replace(offset, std::string::npos, schema.dump());
   }
   if (!options.tools_json.empty()) {

@@ -52,6 +52,13 @@ TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
   }
 }
 
+TEST(NumberInstructionTest, ExemptsStrings) {
+  const ChatMessage message{.role = "user", .content = "1.975,50 €"};
+  const ChatOptions options{.format_instruction = R"(Schema: {"type":["number","string"]})"};
+  EXPECT_TRUE(
+      AddNumberInstruction(options, {&message, 1}).format_instruction.contains("unchanged"));
+}
+
 TEST(NumberInstructionTest, StatesAllValuesOrNone) {
   std::string content;
   for (int number = 100; number < 116; ++number) content += fmt::format("1.{},50 € ", number);

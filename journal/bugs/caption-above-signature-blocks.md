@@ -12,5 +12,6 @@
 
 ## Captions without two parties
 
-"In re", "In the matter of" and a case, index or docket number now identify a caption too. A role such as "Debtor" does not, because it also stands above the signature block of a security agreement.
+"In re", "In the matter of" and a case, index or docket number now identify a caption too, together with a role such as "Debtor." Alone, a role also stands above the signature block of a security agreement.
+The first version needed no role, and its tester found that a case number in a letter then separated two addresses from their telephone numbers.
 Test: `test_caption_without_versus_precedes_both_signature_blocks`.

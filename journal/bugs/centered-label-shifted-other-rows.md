@@ -23,15 +23,15 @@ A table is right if each value follows its own label, and is on that label's lin
 
 | Tables | Count | 0.3.0 | Before | After | Right in 0.3.0, and wrong before and after |
 |---|---|---|---|---|---|
-| Several values for a label | 303 | 184 | 259 | 280 | 0 and 0 |
+| Several values for a label | 303 | 184 | 259 | 275 | 0 and 0 |
 | Labels below a heading | 314 | 217 | 126 | 217 | 91 and 0 |
-| Both | 283 | 160 | 134 | 210 | 47 and 0 |
+| Both | 283 | 160 | 134 | 208 | 47 and 0 |
 
 Most of the others are grids whose cells have several typed lines, which read as one row, as in the Word file. Of 32 sample and public files, one changed, in a chart's legend.
 
 **Failed attempt.** The first version moved a chart's axis label onto the one above it, which read "21". A label no longer moves onto other text.
 
-**Cost.** Twelve tables that were right before now read as in 0.3.0. A correct table with labels below a heading has the warning.
+**Cost.** Thirteen tables that were right before now read as in 0.3.0. A correct table with labels below a heading has the warning.
 
 **A wrong test.** The expected failure for a single label required the heading before the label. 0.3.0 fails it too, with `| Rent | Per month $700 |`. Its replacement requires the amount on the label's line, for three headings.
 
@@ -63,3 +63,13 @@ A scan's table is now divided so if that uses all its lines, two labels are lowe
 **Result.** Each label has its amounts on its line in 318 of those tables with 0.3.0, and in 328 now, which include the 318. Of 200 scans of the first corpus, 0.3.0 reads 125 right, the earlier code 124 and this 166, which include the 125.
 
 **Tests.** `test_rows_beside_a_merged_label_stay_apart_despite_narrow_gutters` and the next.
+
+## A label took the subtotal above it
+
+**Found by** the tester of this fix. Accounts with a rule, a subtotal without a label and then "Tax $48" read `| Tax | $480 $48 |`. Neither corpus had such rows.
+
+**Cause.** Two rules alone made a band one row, and any column of amounts counted as the values of one label.
+
+**Fix.** A label beside an amount stays there, unless it is drawn before the lines above it or is centred like the page's other labels. A label of several lines takes amounts only if it is two adjacent lines.
+
+**Test.** `test_label_below_a_subtotal_keeps_its_amount`.

@@ -39,3 +39,12 @@ def test_caption_without_versus_precedes_both_signature_blocks(party, number):
     assert (
         text.index("STIPULATION") < text.index("By: Ann") < text.index("May 1") < text.index("Bob")
     )
+
+
+def test_case_number_in_an_address_is_no_caption():
+    def paint(canvas):
+        draw_lines(canvas, ["Jane Roe", "London", "", "Tel: 555 0100", "Fax: 555 0101"], x=72)
+        draw_lines(canvas, ["John Doe", "Case No. 24-1", "", "Tel: 555 02", "Fax: 555 03"], x=330)
+
+    text = convert(draw_pdf(paint))["text"]
+    assert text.index("555 0101") < text.index("John Doe")

@@ -239,6 +239,30 @@ def test_rows_beside_a_merged_label_stay_apart_despite_narrow_gutters(label_y):
     assert convert_cells(cells)["text"].endswith(expected)
 
 
+@pytest.mark.parametrize("column_count", [1, 2])
+@pytest.mark.parametrize(("line_count", "is_scan"), [(2, False), (3, False), (2, True)])
+def test_label_below_a_subtotal_keeps_its_amount(line_count, is_scan, column_count):
+    def paint(canvas):
+        y = 700
+        for group_index, label in enumerate(["Costs", "Tax", "Paid"]):
+            canvas.line(72, y, 500, y)
+            for index in range(line_count):
+                y -= 18
+                canvas.drawString(72, y, label * (index == 1))
+                for column in range(column_count):
+                    canvas.drawRightString(
+                        380 + 100 * column, y, f"${group_index + 4}{index}{column}"
+                    )
+            y -= 8
+        canvas.line(72, y, 500, y)
+
+    pdf_bytes = draw_pdf(paint)
+    text = convert(encode_image(scan_first_page(pdf_bytes), "PNG") if is_scan else pdf_bytes)[
+        "text"
+    ]
+    assert "| Tax | $510 |" in text
+
+
 def test_label_beside_a_remark_has_the_amounts_above_it():
     cells = [(72, 700, ["Rent"]), (170, 700, ["$398"]), (270, 700, ["$855"]), (72, 666, ["Heat"])]
     cells += [(170, 680, ["$282", "plus VAT"]), (270, 680, ["$127", "plus VAT"])]

@@ -80,21 +80,31 @@ size_t CountCaptionRows(std::span<const TextRow> rows, const Rectangle& first_co
   static const std::regex kCaseLabel(
       R"(^(in re\b|in the matter of\b|(case|index|docket|civil action) (no\b|number\b|#|\d+[-:])))",
       std::regex::icase);
+  // A letter can have a case number in one of two addresses.
+  static const std::regex kRole(
+      "(debtor|plaintiff|petitioner|applicant|respondent|defendant|deceased)s?[.,]",
+      std::regex::icase);
   constexpr size_t kMaxVersusBytes = 9, kMaxCaseLabelBytes = 24;
   const auto has_left_text = [&](const TextRow& row) {
     return row[0].box.left < first_column.right;
   };
   size_t min_count = 0, field_index = 0;
+  bool has_case_label = false, has_role = false;
   for (; field_index < rows.size(); ++field_index) {
     const TextRow& row = rows[field_index];
     const auto phrases = SplitRow(row, 2);
     const std::string text = FormatWords(phrases[0]);
+    const bool is_case_label = std::ranges::any_of(phrases, [](std::span<const Word> phrase) {
+      return std::regex_search(FormatWords(phrase).substr(0, kMaxCaseLabelBytes), kCaseLabel);
+    });
+    const bool is_role = std::regex_match(text.substr(0, kMaxCaseLabelBytes), kRole);
+    has_case_label |= is_case_label;
+    has_role |= is_role;
     if (text.size() <= kMaxVersusBytes && std::regex_match(text, kVersus)) {
       min_count = field_index + 2;  // The other party follows.
-    } else if (std::ranges::any_of(phrases, [](std::span<const Word> phrase) {
-                 return phrase[0].text == ")" || (phrase.size() == 1 && phrase[0].text == "§") ||
-                        std::regex_search(FormatWords(phrase).substr(0, kMaxCaseLabelBytes),
-                                          kCaseLabel);
+    } else if ((has_case_label && has_role && (is_case_label || is_role)) ||
+               std::ranges::any_of(phrases, [](std::span<const Word> phrase) {
+                 return phrase[0].text == ")" || (phrase.size() == 1 && phrase[0].text == "§");
                })) {
       min_count = std::max(min_count, field_index + 1);
     } else if (has_left_text(row) && text.contains(':') && min_count > 0) {

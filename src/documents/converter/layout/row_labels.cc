@@ -94,13 +94,17 @@ bool StartsWithValue(const Cell& values) {
                               [&](const TextRow& line) { return ParseAmountUnit(line) == unit; }));
 }
 
-// Returns whether `label` and the line beside it resemble a field below a heading.
-bool ResemblesField(const Cell& label, const Cell& values) {
-  if (label.back().back().text.ends_with(':')) return true;
-  return !ParseAmountUnit(values[0]) && std::ranges::any_of(values, [&](const TextRow& line) {
+bool IsBesideAmount(const Cell& label, const Cell& values) {
+  return std::ranges::any_of(values, [&](const TextRow& line) {
     return !IsBelow(label[0][0], line[0]) && !IsBelow(line[0], label[0][0]) &&
            ParseAmountUnit(line);
   });
+}
+
+// Returns whether `label` and the line beside it resemble a field below a heading.
+bool ResemblesField(const Cell& label, const Cell& values) {
+  return label.back().back().text.ends_with(':') ||
+         (!ParseAmountUnit(values[0]) && IsBesideAmount(label, values));
 }
 
 enum class LabelAlignment : uint8_t { kOther, kMiddle, kBottom };
@@ -144,6 +148,10 @@ struct LabeledRow {
   bool is_in_table = false;  // Another row adjoins it.
   Cell label = GroupLines(label_words), values = GroupLines(value_words);
   LabelAlignment alignment = ClassifyAlignment(label, values);
+
+  bool IsLabelDrawnFirst() const { return GetDrawRange(label).second < GetDrawRange(values).first; }
+  // Accounts have subtotals without a label, in rows of their own.
+  bool CanFollowSubtotal() const { return !IsLabelDrawnFirst() && IsBesideAmount(label, values); }
 };
 
 // A producer that draws a cell at a time moves up from such a label to the first value.
@@ -257,7 +265,10 @@ void AddRowsByRules(PageContent& content, std::vector<LabeledRow>& rows) {
     });
     const bool starts_clause =
         IsListLabel(row.label[0][0].text) && CanLabelSingleLines(row.label, row.values);
-    if (row.alignment != LabelAlignment::kOther && is_below_rule && !starts_clause)
+    // A label that is drawn after the line above it starts another row.
+    const bool is_later_row = row.alignment == LabelAlignment::kBottom &&
+                              GetDrawRange(row.label).first > GetDrawRange(row.values).first;
+    if (row.alignment != LabelAlignment::kOther && is_below_rule && !starts_clause && !is_later_row)
       rows.push_back(std::move(row));
   }
 }
@@ -349,8 +360,7 @@ bool IsDestinationOccupied(const LabeledRow& row, std::span<const Word> words) {
 bool SpansSeveralRows(const LabeledRow& row) {
   std::vector<Word*> words = row.value_words;
   const Band band = SplitFirstColumn(words, 0);
-  return !band.other_columns.empty() &&
-         GetDrawRange(row.label).second < GetDrawRange(row.values).first &&
+  return !band.other_columns.empty() && row.IsLabelDrawnFirst() &&
          GetDrawRange(GroupLines(band.first_column)).second >
              GetDrawRange(GroupLines(band.other_columns)).first;
 }
@@ -369,6 +379,7 @@ RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
   if (!CanLabelSingleLines(label, values)) return kRaise;
   if (HasSeveralFields(label)) return kKeep;
   const bool is_centered = row.alignment == LabelAlignment::kMiddle;
+  if (row.CanFollowSubtotal() && !(is_centered && is_usual_alignment)) return kKeep;
   // A label beside "plus VAT" has the only amount above it.
   const auto has_amount = [](const TextRow& line) { return ParseAmountUnit(line).has_value(); };
   if (label.size() == 1 && row.is_in_table && std::ranges::count_if(values, has_amount) == 1 &&
@@ -382,8 +393,10 @@ RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
   if (StartsWithValue(values)) {
     // One label at the bottom can be that of a total.
     if (has_inner_rows) return is_centered || is_usual_alignment ? kRaise : kKeep;
-    return label.size() == 1 || is_usual_alignment || values.size() > label.size() + 1 ? kJoin
-                                                                                       : kKeep;
+    constexpr double kMaxLabelHeightEm = 2.5;
+    const bool is_compact =
+        GetBounds(label).GetHeight() < kMaxLabelHeightEm * label[0][0].font_size;
+    return label.size() == 1 || (is_compact && values.size() > label.size() + 1) ? kJoin : kKeep;
   }
   if (label.size() > 1 || has_inner_rows || !(row.is_in_table || is_centered)) return kKeep;
   return is_usual_alignment || !ResemblesField(label, values) ? kJoin : kKeep;
@@ -397,7 +410,8 @@ bool RaiseRowLabels(PageContent& content) {
   AddRowsByCentering(content, rows);
   std::multiset<LabelAlignment> alignments;
   const auto shows_alignment = [](const LabeledRow& row) {
-    return !CanLabelSingleLines(row.label, row.values) || StartsWithValue(row.values);
+    return !CanLabelSingleLines(row.label, row.values) ||
+           (StartsWithValue(row.values) && !row.CanFollowSubtotal());
   };
   for (const LabeledRow& row : rows) {
     if (shows_alignment(row)) alignments.insert(row.alignment);

@@ -9,6 +9,7 @@
 
 #include "api/http/http_server.h"
 #include "api/people/api_key.h"
+#include "api/people/initial_key_marker.h"
 #include "api/requests/schema_trial.h"
 #include "audit/audit_log.h"
 #include "cli/command.h"
@@ -81,7 +82,13 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
       return MakeError(ErrorCode::kInvalidArgument, "{} is empty",
                        options.initial_api_key_file.string());
     }
-    http.initial_api_key_hash = HashApiKey(key);
+    if (HasRevocationMarker(options.initial_api_key_file, HashApiKey(key))) {
+      spdlog::info("{} marks the initial API key as revoked, so it is neither added nor enabled",
+                   GetRevocationMarkerPath(options.initial_api_key_file).string());
+    } else {
+      http.initial_api_key_hash = HashApiKey(key);
+      http.initial_api_key_file = options.initial_api_key_file;
+    }
   }
   return http;
 }

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "api/people/api_key.h"
+#include "api/people/initial_key_marker.h"
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/file.h"
@@ -298,6 +299,8 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
                             LoadOrGenerateCredential(options.initial_api_key_file, GenerateApiKey));
+  std::error_code ignored_error;  // A marker can only be from another cluster.
+  fs::remove(GetRevocationMarkerPath(options.initial_api_key_file), ignored_error);
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
   // The CA comes after the model. One that a failed command left would sign after a later `join`.
   NodeSettings settings_without_certificate = settings;

@@ -1,10 +1,9 @@
 """The README's known issues that concern keys and erasure."""
 
 from api.test_stated_limits import get_key_status, roll_back_revocation
-from known_issues import check_known_issue, mark_known_issue, poll_until
+from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until
-from operations.test_copied_stores import save_copy, switch_to_copy
-from records.test_majority import run_only
+from operations.test_initial_key_marker import roll_back_revocation_of_initial_key
 
 
 @mark_known_issue("no running node has a trace of the revocation")
@@ -16,24 +15,8 @@ def test_revocation_survives_an_unannounced_disk_snapshot(start_cluster, tmp_pat
     check_known_issue(status == 401, f"status {status}")
 
 
-@mark_known_issue("copies of all nodes resemble a move, which keeps the initial key enabled")
-def test_revocation_of_the_initial_key_survives_copies_of_all_nodes(start_cluster):
+@mark_known_issue("the copy has the key's file without its marker, and so resembles a move")
+def test_revocation_of_a_key_in_the_data_directory_survives_copies_of_all_nodes(start_cluster):
     cluster = start_cluster(node_count=2)
-    node = cluster.nodes[0]
-    [initial_key] = node.request_json("/v1/admin/keys")["data"]
-    admin_key = node.request_json("/v1/admin/keys", {"name": "Ana", "admin": True})["api_key"]
-
-    def restart_all_nodes(change_directory):
-        run_only(cluster, [])
-        for member in cluster.nodes:
-            change_directory(member)
-        run_only(cluster, cluster.nodes)
-        wait_until(lambda: all(member.is_ready() for member in cluster.nodes), 120)
-
-    restart_all_nodes(save_copy)
-    path = f"/v1/admin/keys/{initial_key['id']}"
-    wait_until(lambda: node.open_url(path, method="DELETE", api_key=admin_key).status != 503)
-    assert get_key_status(node, {"api_key": cluster.api_key}) != 200
-    restart_all_nodes(switch_to_copy)
-    is_accepted = poll_until(lambda: get_key_status(node, {"api_key": cluster.api_key}) == 200, 60)
-    check_known_issue(not is_accepted, "the revoked initial key is accepted")
+    status = roll_back_revocation_of_initial_key(cluster, is_key_in_data_directory=True)
+    check_known_issue(status == 401, f"status {status}")

@@ -7,7 +7,7 @@ import time
 import urllib.parse
 
 import pytest
-from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, read_events, create_openai_client
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, create_openai_client, read_events
 from audit_support import list_entries, select_fields, wait_for_entries
 from library_support import LibraryUser, build_file_question
 from local_cluster import wait_until

@@ -70,6 +70,7 @@ struct HttpServerSettings {
   // HashApiKey of the cluster's first admin key, or empty. The server writes its registry entry
   // unless that exists or was revoked, and /health is not ready before then.
   std::string initial_api_key_hash;
+  std::filesystem::path initial_api_key_file;  // The one with that key, or empty.
 
   std::shared_ptr<prometheus::Registry> metrics_registry;  // Served at /metrics. Not null.
   std::shared_ptr<SelectionService> selection;             // Not null.

@@ -1,0 +1,41 @@
+"""Copies of all data directories do not enable an initial key that was revoked after them."""
+
+import shutil
+from pathlib import Path
+
+from api.test_stated_limits import get_key_status
+from local_cluster import wait_until
+from records.test_majority import run_only
+
+from operations.test_copied_stores import save_copy, switch_to_copy
+
+
+def roll_back_revocation_of_initial_key(cluster, is_key_in_data_directory):
+    """Returns the key's status after the rollback."""
+    node = cluster.nodes[0]
+    [initial_key] = node.request_json("/v1/admin/keys")["data"]
+    admin_key = node.request_json("/v1/admin/keys", {"name": "Ana", "admin": True})["api_key"]
+    option_index = node.command.index("--initial-api-key-file") + 1
+    if is_key_in_data_directory:
+        node.command[option_index] = shutil.copy(node.command[option_index], node.data_dir)
+
+    def restart_all_nodes(change_directory):
+        run_only(cluster, [])
+        for member in cluster.nodes:
+            change_directory(member)
+        run_only(cluster, cluster.nodes)
+        wait_until(lambda: all(member.is_ready() for member in cluster.nodes), 120)
+
+    restart_all_nodes(save_copy)
+    path = f"/v1/admin/keys/{initial_key['id']}"
+    wait_until(lambda: node.open_url(path, method="DELETE", api_key=admin_key).status != 503)
+    assert get_key_status(node, {"api_key": cluster.api_key}) == 401
+    wait_until(Path(f"{node.command[option_index]}.revoked").exists)
+    restart_all_nodes(switch_to_copy)
+    wait_until(lambda: get_key_status(node, {"api_key": admin_key}) == 401, 120)
+    return get_key_status(node, {"api_key": cluster.api_key})
+
+
+def test_revocation_of_the_initial_key_survives_copies_of_all_nodes(start_cluster):
+    cluster = start_cluster(node_count=2)
+    assert roll_back_revocation_of_initial_key(cluster, is_key_in_data_directory=False) == 401

@@ -313,8 +313,11 @@ def test_watch_that_starts_during_an_outage_waits_for_the_cluster(start_cluster,
     for node in cluster.nodes:
         node.stop()
     watcher = directory.start_sync("--watch")
-    wait_until(lambda: "no node can answer" in cluster.log_path.read_text())
-    for node in cluster.nodes:
-        cluster.start_node(node, wait_until_ready=node is cluster.nodes[-1])
-    assert watcher.poll() is None
-    wait_until(lambda: directory.user.node.is_ready() and directory.list_paths(), 60)
+    try:
+        wait_until(lambda: "no node can answer" in cluster.log_path.read_text())
+        for node in cluster.nodes:
+            cluster.start_node(node, wait_until_ready=node is cluster.nodes[-1])
+        assert watcher.poll() is None
+        wait_until(lambda: directory.user.node.is_ready() and directory.list_paths(), 60)
+    finally:
+        watcher.terminate()

@@ -91,7 +91,8 @@ class AsioHttpServer final : public HttpServer {
                    });
     asio::co_spawn(asio::make_strand(io_context_), RunDirectorySync(services_), asio::detached);
     asio::co_spawn(asio::make_strand(io_context_), RunReviewCleanup(services_), asio::detached);
-    asio::co_spawn(asio::make_strand(io_context_), RecordInitialKeyRevocation(services_), asio::detached);
+    asio::co_spawn(asio::make_strand(io_context_), RecordInitialKeyRevocation(services_),
+                   asio::detached);
     for (int index = 0; index < settings.thread_count; ++index) {
       threads_.emplace_back([this] {
         pthread_setname_np(pthread_self(), "http");

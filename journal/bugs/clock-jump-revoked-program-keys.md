@@ -8,6 +8,8 @@
 
 **Rejected.** The directory's own clock: OpenLDAP does not show it to an ordinary account, and one time server sets both. Suspension without the date: it would restore the keys of an account that is extended months later.
 
-**Cost.** A person with program keys whose account has expired stays in `keys list`. A node of 0.3.0 still revokes them.
+**Cost.** A person with program keys whose account has expired stays in `keys list`, and `doctor` fails until `keys revoke`. A node of 0.3.0 still revokes them.
+
+**What the tester of this fix found.** The person's matters could not be reassigned, and nothing told the admin. A suspended person now counts as one without a key in a matter, and `doctor` names them.
 
 **Tests.** `tests/sign_in/test_end_dates.py`.

@@ -12,6 +12,8 @@
 
 **Rejected.** Writing a confirmation with the entry's version plus one. A merged purge keeps a person's newer records only because their confirmation has a version of the new cluster.
 
+**What the tester of this fix found.** The replacement was still dropped if the new cluster had repeated the revocation. The emptied slot of a restored key now keeps its ID and `source_version`.
+
 **Limit.** If both clusters have put a new key into one slot, the new cluster's stays.
 
 **Test.** `test_merge_adds_the_changes_after_the_backup`.

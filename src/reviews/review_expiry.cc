@@ -35,12 +35,14 @@ std::map<std::string, int64_t> ListReviewExpiryTimes(const FileTable& table,
 }
 
 Status DeleteExpiredReviews(Library& library, const std::string& person_id,
-                            std::chrono::milliseconds retention_period) {
+                            std::chrono::milliseconds retention_period,
+                            const ExpiryCheck& is_idle) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(person_id));
   const std::map<std::string, int64_t> times = ListReviewExpiryTimes(*table, retention_period);
   for (const auto& [file_id, file] : table->internal_files) {
     const auto time = times.find(file->name);
-    if (file->purpose != kReviewPurpose || time == times.end() || GetUnixTimeMs() < time->second)
+    if (file->purpose != kReviewPurpose || time == times.end() || GetUnixTimeMs() < time->second ||
+        !is_idle(time->first, time->second))
       continue;
     const ReviewStore store(library, {person_id, file->first_readable_rotation}, person_id);
     SEQSPLIT_RETURN_IF_ERROR(store.DeleteDefinition(kReviewPurpose, file->name));

@@ -17,8 +17,12 @@ std::string GenerateTemporaryReviewId();
 std::map<std::string, int64_t> ListReviewExpiryTimes(const FileTable& table,
                                                      std::chrono::milliseconds retention_period);
 
-// Deletes the expired reviews of the person, whichever of their keys created them. Blocks.
+// Gets a review's ID and its result of ListReviewExpiryTimes.
+using ExpiryCheck = std::function<bool(const std::string& review_id, int64_t expiry_unix_ms)>;
+
+// Deletes the person's reviews that have expired by this node's wall clock and that `is_idle`
+// accepts, whichever of their keys created them. Blocks.
 Status DeleteExpiredReviews(Library& library, const std::string& person_id,
-                            std::chrono::milliseconds retention_period);
+                            std::chrono::milliseconds retention_period, const ExpiryCheck& is_idle);
 
 }  // namespace seqsplit

@@ -127,6 +127,14 @@ def test_follow_ups_with_edited_or_dropped_messages_are_named_as_uncertain(clien
     assert list_ids(client) == {first_id, *uncertain_ids, *other_ids}
 
 
+def test_truncated_follow_up_of_a_long_conversation_is_found(client):
+    roles = 50 * ["user", "assistant"]
+    history = [{"role": role, "content": str(index)} for index, role in enumerate(roles)]
+    turn_id, messages = continue_chat(client, history, "The code is 4711.")
+    follow_up_id, _ = continue_chat(client, messages[2:], "Why?")
+    assert client.delete_record(turn_id)["later_turns"]["uncertain_ids"] == [follow_up_id]
+
+
 def test_follow_up_that_is_kept_only_for_its_repeat_is_found(cluster):
     ana = LibraryUser(cluster, "Ana")
     body = {"input": "The code is 4711.", "max_output_tokens": 8}

@@ -7,6 +7,8 @@ from clock_support import restart_with_clock_offset
 from directory_support import LocalDirectory, get_key_status, sign_in
 from local_cluster import LocalCluster, wait_until
 
+ORPHANS_PATH = "/v1/admin/orphaned_matters"
+
 
 @pytest.fixture(scope="module")
 def offset_path(tmp_path_factory):
@@ -35,14 +37,17 @@ def create_program_key(node, account):
 def test_extension_of_an_expired_account_restores_no_program_key(node, directory):
     account = directory.create_account()
     key = create_program_key(node, account)
+    matter_id = node.request_json("/v1/vector_stores", {"name": "Acme"}, api_key=key)["id"]
     end_time = time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + 2))
     directory.modify_entry(account.dn, "add", "pwdEndTime", end_time)
     wait_until(lambda: get_key_status(node, key) == 401)
-    assert node.request_json("/v1/admin/directory/status")["problem"] is None
+    assert "seqsplit keys revoke" in node.request_json("/v1/admin/directory/status")["problem"]
+    assert [item["id"] for item in node.request_json(ORPHANS_PATH)["data"]] == [matter_id]
     directory.modify_entry(account.dn, "replace", "pwdEndTime", "20990101000000Z")
     token = sign_in(node, account.username)["api_key"]
     wait_until(lambda: node.request_json("/v1/me/keys", api_key=token)["data"] == [])
     assert get_key_status(node, key) == 401
+    assert node.request_json(ORPHANS_PATH)["data"] == []
 
 
 def test_program_key_survives_a_clock_jump_past_the_end_date(node, directory, offset_path):

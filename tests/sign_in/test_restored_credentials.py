@@ -118,9 +118,9 @@ def test_merge_before_any_confirmation_revokes_the_key(start_cluster, directory,
     assert get_key_status(new.nodes[0], key["api_key"]) == 401
 
 
-@pytest.mark.parametrize("confirms_before_merge", [True, False])
+@pytest.mark.parametrize("steps_before_merge", [[], ["confirm"], ["confirm", "revoke"]], ids=str)
 def test_merge_adds_the_changes_after_the_backup(
-    cluster, start_cluster, directory, tmp_path, confirms_before_merge
+    cluster, start_cluster, directory, tmp_path, steps_before_merge
 ):
     node = cluster.nodes[0]
     session, revoked_key, _ = create_credentials(node, directory)
@@ -143,10 +143,15 @@ def test_merge_adds_the_changes_after_the_backup(
     new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
     directory.configure_cluster(new)
     set_deadline(new, people[1], 30000)
-    if confirms_before_merge:
+    if "confirm" in steps_before_merge:
         new.run_command("keys", "confirm", "--all")
+    if "revoke" in steps_before_merge:
+        token = sign_in(new.nodes[0], session["directory_username"])["api_key"]
+        new.nodes[0].request_json(
+            f"/v1/me/keys/{revoked_key['id']}", method="DELETE", api_key=token
+        )
     new.run_command("merge", cluster.directory)
-    new.run_command("keys", "confirm", "--all", check=not confirms_before_merge)
+    new.run_command("keys", "confirm", "--all", check=not steps_before_merge)
 
     def list_statuses():
         return [get_key_status(new.nodes[0], key["api_key"]) for key in (revoked_key, *new_keys)]

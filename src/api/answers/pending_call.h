@@ -41,19 +41,27 @@ class PendingCall {
 
 ApiError ConvertCallFailure(const CallFailed& failure);
 
-// Runs a call that one event, of type `Reply`, answers. Fails with status 503 at `timeout_time`.
+// Returns the one event, of type `Reply`, that answers a call. Fails with status 503 at
+// `timeout_time`.
 template <typename Reply>
-Awaitable<ApiResult<Reply>> CallCluster(
-    ClusterService& cluster, ClientCall call,
-    PendingCall::Clock::time_point timeout_time = PendingCall::Clock::time_point::max()) {
-  const auto strand = co_await boost::asio::this_coro::executor;
-  PendingCall pending(strand, cluster, std::move(call));
+Awaitable<ApiResult<Reply>> WaitForReply(PendingCall& pending,
+                                         PendingCall::Clock::time_point timeout_time) {
   std::optional<ClientEvent> event = co_await pending.WaitForEvent(timeout_time);
   if (!event) co_return MakeError(ErrorCode::kUnavailable, "The cluster did not reply in time.");
   if (const auto* failure = std::get_if<CallFailed>(&*event)) {
     co_return std::unexpected(ConvertCallFailure(*failure));
   }
   co_return std::get<Reply>(*std::move(event));
+}
+
+// Starts such a call, and waits for its reply.
+template <typename Reply>
+Awaitable<ApiResult<Reply>> CallCluster(
+    ClusterService& cluster, ClientCall call,
+    PendingCall::Clock::time_point timeout_time = PendingCall::Clock::time_point::max()) {
+  const auto strand = co_await boost::asio::this_coro::executor;
+  PendingCall pending(strand, cluster, std::move(call));
+  co_return co_await WaitForReply<Reply>(pending, timeout_time);
 }
 
 }  // namespace seqsplit

@@ -11,7 +11,7 @@ Result<MatterMember> BuildMember(const RegistryReader& read_registry, const std:
                                  const std::string& person_id, MatterRole role) {
   for (const Person& person : ListPeople(read_registry)) {
     const Principal& key = person.keys.back();
-    if (key.id == person_id && person.HasValidKey() && key.role != Role::kMetrics)
+    if (key.id == person_id && HasAccess(read_registry, person) && key.role != Role::kMetrics)
       return MatterMember{person_id, matter_id, role, key.first_readable_rotation};
   }
   return MakeError(ErrorCode::kNotFound,
@@ -32,7 +32,7 @@ std::map<std::string, std::vector<NamedMember>> ListNamedMembers(
       const MatterMember& member = entry->second;
       members[member.matter_id].push_back(
           {member, key.name,
-           person.HasValidKey() && member.AcceptsKey(key.first_readable_rotation)});
+           HasAccess(read_registry, person) && member.AcceptsKey(key.first_readable_rotation)});
     }
   }
   return members;

@@ -15,7 +15,7 @@ ApiResult<HttpResponse> ListColleagues(RequestContext& context, Library& library
       library.GetClient().QueryRegistry([&](const RegistryReader& read_registry) {
         for (const Person& person : ListPeople(read_registry)) {
           const Principal& key = person.keys.back();
-          if (person.HasValidKey() && key.role != Role::kMetrics)
+          if (HasAccess(read_registry, person) && key.role != Role::kMetrics)
             items.push_back({{"id", key.id}, {"name", key.name}});
         }
         return Status();

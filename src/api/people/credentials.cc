@@ -91,6 +91,14 @@ WriteRegistryCall BuildCredentialWrite(const Credential& credential) {
   return {credential.registry_key, value.dump()};
 }
 
+SlotOrigin ParseSlotOrigin(std::string_view value) {
+  if (const auto credential = ParseCredential("", value))
+    return {credential->GetId(), credential->source_version};
+  const auto object = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+  if (!object.is_object()) return {};
+  return {object.value("revoked_id", ""), object.value("source_version", int64_t{0})};
+}
+
 std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,
                                                            const Principal& person,
                                                            CredentialState state,
@@ -170,7 +178,12 @@ Result<RegistryChange> BuildCredentialRevocation(const RegistryReader& read_regi
   // A session that has expired by this node's clock can still be valid by another's.
   for (const Credential& credential : ListCredentials(read_registry(GetCredentialPrefix(person.id)),
                                                       person, kind, /*unix_ms=*/0)) {
-    if (credential.GetId() == id) return RegistryChange{.writes = {{credential.registry_key, ""}}};
+    if (credential.GetId() != id) continue;
+    // The slot is empty for ParseCredential. A merge can then fill it with the source's next key.
+    const nlohmann::json origin = {{"revoked_id", id},
+                                   {"source_version", credential.source_version}};
+    return RegistryChange{
+        .writes = {{credential.registry_key, credential.source_version != 0 ? origin.dump() : ""}}};
   }
   return MakeError(ErrorCode::kNotFound, "You have no {} with this ID.", GetKindName(kind));
 }

@@ -61,6 +61,14 @@ std::optional<Credential> ParseCredential(const std::string& registry_key, std::
 
 WriteRegistryCall BuildCredentialWrite(const Credential& credential);
 
+// What a slot that has or had a key from a backup or a copy knows of that key.
+struct SlotOrigin {
+  std::string credential_id;
+  int64_t source_version = 0;  // As in Credential. 0 for any other slot.
+};
+
+SlotOrigin ParseSlotOrigin(std::string_view value);
+
 // Returns the writes that end the sessions of `person`, and raise the state of their program keys
 // to `state`. A suspended key keeps its first `account_end_unix_s` other than 0.
 std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,

@@ -210,7 +210,7 @@ AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
       state.account->access = RetainUnreadableAccess(state.account->access, key.role, groups);
     state.needs_suspension = NeedsSuspension(read_registry, groups, state);
     if (state.needs_suspension && BuildSuspension(read_registry, state).empty()) {
-      if (state.IsAbsent()) result.suspended_accounts.push_back(state);
+      result.suspended_accounts.push_back(state);
       continue;
     }
     ++result.account_count;

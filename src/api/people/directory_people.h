@@ -47,7 +47,7 @@ struct AccountChanges {
   std::vector<AccountState> changes;  // Revocations, suspensions, their ends, new names or roles.
   // Accounts that are absent or in no group, if they are so many that a fault is the likely cause.
   std::vector<AccountState> withheld_revocations;
-  std::vector<AccountState> suspended_accounts;  // Absent ones, before or by `changes`.
+  std::vector<AccountState> suspended_accounts;  // Before `changes`; absent ones also by them.
   std::set<std::string> problems;                // Of the checks that failed.
   int account_count = 0;                         // Without those that were suspended before.
 };

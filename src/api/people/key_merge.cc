@@ -132,12 +132,13 @@ void MergeCredentialEntries(const Catalog& catalog, Catalog::Entries& entries) {
     }
     const wire::CatalogEntry* slot = catalog.Find(kRegistry, entry.key());
     if (slot == nullptr || GetOrder(*slot) < GetOrder(entry)) continue;
-    // A confirmation rewrites the slot, which must not outrank the source's later change of it.
+    // A confirmation or revocation rewrites the slot, which must not outrank the source's later
+    // change of it.
     const std::string value = entry.value();
     entry = *slot;
-    const std::optional<Credential> restored = ParseCredential(slot->key(), slot->value());
-    if (restored && restored->source_version != 0 && source_version > restored->source_version &&
-        (!credential || credential->secret_hash != restored->secret_hash))
+    const SlotOrigin restored = ParseSlotOrigin(slot->value());
+    if (restored.source_version != 0 && source_version > restored.source_version &&
+        (!credential || credential->GetId() != restored.credential_id))
       ReviseEntry(value, entry);
   }
 }

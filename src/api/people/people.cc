@@ -101,6 +101,13 @@ std::vector<Person> ListPeople(const RegistryReader& read_registry) {
   return people;
 }
 
+bool HasAccess(const RegistryReader& read_registry, const Person& person) {
+  const Principal& key = person.keys.back();
+  return person.HasValidKey() &&
+         (!key.HasDirectoryAccount() ||
+          ListProgramKeys(read_registry, key, CredentialState::kSuspended).empty());
+}
+
 Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id) {
   for (const Person& person : people) {
     if (std::ranges::count(person.keys, key_id, &Principal::key_id) > 0) return person;

@@ -39,6 +39,8 @@ RegistryReader MakeRegistryReader(const RegistryEntries& entries);
 
 // Returns everybody who has not been purged, by name.
 std::vector<Person> ListPeople(const RegistryReader& read_registry);
+// True if the person has a valid key, and the directory sync has not suspended their account.
+bool HasAccess(const RegistryReader& read_registry, const Person& person);
 // Fails with kNotFound if none of `people` has had `key_id`.
 Result<Person> FindPerson(const std::vector<Person>& people, std::string_view key_id);
 

@@ -13,26 +13,45 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::chrono::seconds kPollInterval(2);
-// Each pass lists every person's files. The shorter delay follows a start or a failure.
+// Each pass lists every person's files. The shorter delay follows a start or an unfinished pass.
 constexpr milliseconds kMaxPassInterval = std::chrono::hours(6);
 constexpr milliseconds kMaxRetryDelay = std::chrono::minutes(10);
 constexpr int kPassesPerRetentionPeriod = 4;
+// A wall clock that jumps ahead expires the review of a running `ask` too. So a review must also
+// get no result for this long by the monotonic clock, or for a pass interval if that is shorter.
+constexpr milliseconds kMaxIdleTimeout = std::chrono::hours(1);
 
-Awaitable<bool> DeleteAllExpiredReviews(ApiServices& services, milliseconds retention_period) {
+// When this node first saw an expired review, by its person, its ID and its expiry time.
+using ObservationTimes =
+    std::map<std::tuple<std::string, std::string, int64_t>, std::chrono::steady_clock::time_point>;
+
+// Returns false if an expired review can remain.
+Awaitable<bool> DeleteAllExpiredReviews(ApiServices& services, milliseconds retention_period,
+                                        ObservationTimes& observation_times) {
   const ClientCall call = ReadRegistryCall{};
   const auto registry = co_await CallCluster<RegistryRead>(services.cluster, call);
   if (!registry) co_return false;
+  const milliseconds idle_timeout =
+      std::min(retention_period / kPassesPerRetentionPeriod, kMaxIdleTimeout);
+  ObservationTimes earlier_times = std::exchange(observation_times, {});
   bool is_complete = true;
   for (const Person& person : ListPeople(MakeRegistryReader(registry->entries))) {
     const std::string& person_id = person.keys.back().id;
+    const auto now = std::chrono::steady_clock::now();
+    const auto is_idle = [&](const std::string& review_id, int64_t expiry_unix_ms) {
+      const auto entry =
+          earlier_times.try_emplace({person_id, review_id, expiry_unix_ms}, now).first;
+      observation_times.insert(*entry);
+      return now - entry->second >= idle_timeout;
+    };
     const auto delete_reviews = [&] {
       is_complete &=
-          DeleteExpiredReviews(*services.settings.library, person_id, retention_period).has_value();
+          DeleteExpiredReviews(*services.settings.library, person_id, retention_period, is_idle)
+              .has_value();
     };
-    co_await services.library_write_workers.RunJob(
-        "review cleanup", std::chrono::steady_clock::now(), delete_reviews);
+    co_await services.library_write_workers.RunJob("review cleanup", now, delete_reviews);
   }
-  co_return is_complete;
+  co_return is_complete&& observation_times.empty();
 }
 
 }  // namespace
@@ -42,6 +61,7 @@ Awaitable<void> RunReviewCleanup(ApiServices& services) {
   const auto strand = co_await boost::asio::this_coro::executor;
   boost::asio::steady_timer timer(strand);
   Clock::time_point pass_time = Clock::now();
+  ObservationTimes observation_times;
   milliseconds max_delay = kMaxRetryDelay;
   while (true) {
     timer.expires_after(kPollInterval);
@@ -52,7 +72,7 @@ Awaitable<void> RunReviewCleanup(ApiServices& services) {
     if (!services.settings.library || period.count() == 0 ||
         std::chrono::abs(Clock::now() - pass_time) < delay)
       continue;
-    const bool is_complete = co_await DeleteAllExpiredReviews(services, period);
+    const bool is_complete = co_await DeleteAllExpiredReviews(services, period, observation_times);
     max_delay = is_complete ? kMaxPassInterval : kMaxRetryDelay;
     pass_time = Clock::now();
   }

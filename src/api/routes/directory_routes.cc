@@ -97,9 +97,9 @@ RouteResult CheckDirectory(RequestContext& context) {
   } else if (!result->suspended_accounts.empty()) {
     const Principal& key = result->suspended_accounts.front().key;
     problem = fmt::format(
-        "The program keys of {} account(s) that are absent or in no group are suspended, including "
-        "those of {:?}. They work again if the directory shows the account. If it was deleted or "
-        "removed on purpose, run `seqsplit keys revoke {}`.",
+        "The program keys of {} account(s) that are absent, expired or in no group are suspended, "
+        "including those of {:?}. They work again if the directory shows the account, or a wrong "
+        "clock is corrected. If the account has ended on purpose, run `seqsplit keys revoke {}`.",
         result->suspended_accounts.size(), key.directory.username, key.key_id);
   }
   co_return BuildJsonResponse({{"problem", problem}});

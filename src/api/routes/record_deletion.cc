@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "api/answers/turn_links.h"
@@ -15,6 +16,8 @@ using Clock = PendingCall::Clock;
 
 // A deletion needs fewer machines than the search for its later turns, so it does not wait longer.
 constexpr std::chrono::seconds kSearchTimeout(2);
+// Each list takes a round trip to every storage node.
+constexpr size_t kMaxConcurrentListCount = 64;
 
 // Finds the records whose prompts contain the record with the ID in the path.
 class LaterTurnSearch {
@@ -27,12 +30,11 @@ class LaterTurnSearch {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(context_.id));
     keys_ = ComputeTurnKeys(answer);
     own_turns_ = answer.GetMetadata().earlier_turns.value_or(EarlierTurns());
-    ApiStatus status = co_await CheckCandidates(keys_.first_message_key);
-    for (const std::string& key : ListTruncatedFirstMessageKeys(answer)) {
-      if (status) status = co_await CheckCandidates(key);
-    }
-    if (status && !answer.GetMetadata().rotation_count)
-      status = co_await CheckCandidates(ComputeLegacyFirstMessageKey(answer));
+    std::vector<std::string> keys = ListTruncatedFirstMessageKeys(answer);
+    if (!answer.GetMetadata().rotation_count)
+      keys.insert(keys.begin(), ComputeLegacyFirstMessageKey(answer));
+    keys.insert(keys.begin(), keys_.first_message_key);
+    const ApiStatus status = co_await CheckCandidates(keys);
     co_return status ? CheckIsComplete() : status;
   }
 
@@ -40,7 +42,7 @@ class LaterTurnSearch {
   Awaitable<ApiStatus> FindNewTurns() {
     deadline_ = Clock::now() + kSearchTimeout;
     std::vector<std::string> earlier_ids = std::exchange(ids_, {});
-    const ApiStatus status = co_await CheckCandidates(keys_.first_message_key);
+    const ApiStatus status = co_await CheckCandidates({&keys_.first_message_key, 1});
     std::erase_if(ids_,
                   [&](const std::string& id) { return std::ranges::count(earlier_ids, id) > 0; });
     ids_.insert(ids_.end(), earlier_ids.begin(), earlier_ids.end());
@@ -99,12 +101,30 @@ class LaterTurnSearch {
     }
   }
 
-  Awaitable<ApiStatus> CheckCandidates(std::string first_message_key) {
-    ListRecordsCall call{.principal = context_.principal.GetRecordOwner(),
-                         .first_message_key = std::move(first_message_key)};
+  ListRecordsCall BuildListCall(const std::string& first_message_key) const {
+    return {.principal = context_.principal.GetRecordOwner(),
+            .first_message_key = first_message_key};
+  }
+
+  Awaitable<ApiStatus> CheckCandidates(std::span<const std::string> first_message_keys) {
+    const auto strand = co_await boost::asio::this_coro::executor;
+    std::deque<PendingCall> first_pages;
+    auto next_key = first_message_keys.begin();
+    for (const std::string& key : first_message_keys) {
+      while (next_key != first_message_keys.end() && first_pages.size() < kMaxConcurrentListCount)
+        first_pages.emplace_back(strand, context_.services.cluster, BuildListCall(*next_key++));
+      SEQSPLIT_ASSIGN_OR_CO_RETURN(
+          RecordsListed page, co_await WaitForReply<RecordsListed>(first_pages.front(), deadline_));
+      first_pages.pop_front();
+      const ApiStatus status = co_await CheckPages(BuildListCall(key), std::move(page));
+      if (!status) co_return status;
+    }
+    co_return ApiStatus();
+  }
+
+  // `listed` is the first page of `call`.
+  Awaitable<ApiStatus> CheckPages(ListRecordsCall call, RecordsListed listed) {
     while (true) {
-      SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed listed,
-                                   co_await RunCall<RecordsListed>(call));
       if (!listed.missing_nodes.empty()) missing_nodes_ = listed.missing_nodes;
       for (const RecordListEntry& entry : listed.records) {
         if (entry.response_id == context_.id ||
@@ -117,6 +137,7 @@ class LaterTurnSearch {
       if (!listed.is_truncated) co_return ApiStatus();
       call.cursor_response_id = listed.records.back().response_id;
       call.cursor_created_unix_ms = listed.records.back().created_unix_ms;
+      SEQSPLIT_ASSIGN_OR_CO_RETURN(listed, co_await RunCall<RecordsListed>(call));
     }
   }
 

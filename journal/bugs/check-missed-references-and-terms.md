@@ -12,6 +12,6 @@
 
 **Failed attempts.** The first pattern for a reference across a page break took quadratic time in a run of line ends. A wider pattern for detached heading numbers consumed the full stop of the previous one, and added two false findings in "2.2. 2.3. 2.4.".
 
-**Second fix.** A heading with another dash, as in "EXHIBIT A‑1", and short schedules below "SCHEDULES" were reported as missing. Any dash counts now, and a list needs its name or a later heading with one of its labels.
+**Second fix.** A heading with another dash, as in "EXHIBIT A‑1", and short schedules below "SCHEDULES" were reported as missing. Any dash counts now, and a list needs its name or a later heading with one of its labels. A heading after a line without a full stop, such as a site plan's title, counts too, and "Schedules 1-3" is a range.
 
 **Tests.** `DocumentChecksTest.FindsEachNumberOfAListOfReferences`, `FindsAnAttachmentThatIsOnlyNamed`, `ReadsEachStyleOfDefinition`.

@@ -140,9 +140,17 @@ std::set<std::string> ListPossibleHeadings(const CheckedDocument& document,
   // The parts of an attachment can have headings such as "H-2 Shared assets".
   static const TextPattern kPart(R"((?m)^[ \t\f|]*+([A-Z]-\d{1,2})[ \t.:|-]++[A-Z][A-Za-z])");
   for (const TextPattern::Match& match : kPart.FindAllMatches(text)) labels.emplace(match[1]);
+  static const TextPattern kLineStart(R"([\n\f][ \t]*+\z)");
+  static const TextPattern kCapitals("^[A-Z]{5}");
+  static const TextPattern kLineEnd(R"(^(?:(?:-|‐|‑|–)\d++)?+[ \t]*+(?:[\r\n\f]|\z))");
   for (const auto& [label, source] : references) {
-    if (IsAttachmentLabel(label) && !kProseBefore.OccursIn(GetTextBefore(text, source)) &&
-        !kProseAfter.OccursIn(GetTextAfter(text, source)))
+    if (!IsAttachmentLabel(label)) continue;
+    const std::string_view before = GetTextBefore(text, source);
+    const std::string_view after = GetTextAfter(text, source);
+    const bool is_title_line =
+        kLineStart.OccursIn(before) &&
+        (before.ends_with('\f') || kLineEnd.OccursIn(after) || kCapitals.OccursIn(source));
+    if ((is_title_line || !kProseBefore.OccursIn(before)) && !kProseAfter.OccursIn(after))
       add_attachment(label, source);
   }
   return labels;
@@ -162,7 +170,10 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
     if (IsExternalReference(document.text, reference)) continue;
     std::string label = reference.label;
     if (IsAttachmentLabel(label)) {
-      label += ReadAttachmentSuffix(document.text, reference.text);
+      // "Schedules 1-3" is a range.
+      static const TextPattern kNumberAfterPlural(R"((?i)^\d|s\W++\d++\z)");
+      if (!kNumberAfterPlural.OccursIn(reference.text))
+        label += ReadAttachmentSuffix(document.text, reference.text);
       const std::string part = label.substr(label.find(' ') + 1);
       if (possible_headings.contains(label) ||
           (part.contains('-') && possible_headings.contains(part) &&

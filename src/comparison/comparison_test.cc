@@ -169,6 +169,8 @@ TEST(ComparisonTest, ChangedValueIsNeverRenumbered) {
                              "See § {} BGB.",
                              "See § {} Abs. 1 StGB.",
                              "See Article {} UK GDPR.",
+                             "See Section {}, as amended, of the Loan Agreement.",
+                             "See Section {} or any other provision of the Housing Act.",
                              "UK GDPR Article {} applies.",
                              "See §\u00A0{}\u00A0BGB.",
                              "See Article {}\nGDPR.",

@@ -92,6 +92,12 @@ TEST(DocumentChecksTest, FindsAnAttachmentThatIsOnlyNamed) {
                               "EXHIBITS\n\nExhibit B Reserved\n\nExhibit C-1 Prices\nIt is $5."})
     EXPECT_THAT(ListSubjects("See Exhibit C-1.", heading), IsEmpty()) << heading;
   EXPECT_THAT(ListSubjects("See Exhibit C‑1."), ElementsAre("exhibit C-1"));
+  for (const char* heading : {"\fEXHIBIT C-2\nFloor Plan", "Exhibit C-2\n", "EXHIBIT C-2 Floors"}) {
+    EXPECT_THAT(ListSubjects("See Exhibit C-2.", std::string("EXHIBIT C-1\nSite Plan\n") + heading),
+                IsEmpty());
+  }
+  EXPECT_THAT(ListSubjects("See Schedules 1-2.", "Schedule 1\nBolts.\nSchedule 2\nNuts."),
+              IsEmpty());
   const std::string list = "List of exhibits\nExhibit A - Goods\nExhibit C - Prices\n";
   EXPECT_THAT(ListSubjects("See Exhibit C.", list + "EXHIBIT A - Goods\nBolts."),
               ElementsAre("exhibit C"));

@@ -17,6 +17,9 @@ constexpr size_t kContextByteCount = 240;
 constexpr char kSpace[] = R"((?:\s|\xC2\xA0))";
 constexpr char kConjunction[] = "(?i:and/or|and|or|to|through|&)";
 constexpr char kListItem[] = R"(\((?:\d{1,3}|[a-z]{1,2}|[ivxl]{3,6}|[A-Z])\))";
+constexpr char kStatute[] =
+    R"(\b(?:Act|Code|Regulations?|Directive|Ordinance|Convention|Treaty|Statutes?|GDPR)\b)";
+constexpr char kInSentence[] = R"((?:[^.;\n]|\.\d|\n(?!\n)))";
 // These start no name. "of", "in", "to" and "under" can introduce one.
 constexpr char kFunctionWord[] =
     "(?i:shall|will|may|must|can|do|does|is|are|was|were|has|have|apply|survive|remain|continue|"
@@ -77,15 +80,17 @@ class ReferenceClassifier {
         R"((?:\A|\n\s*\n|\||{2}|(?<![\w'])(?:[a-z]++[.,;:]?|{1},?|(?i:of|in|to|under|the)))"
         R"(|[A-Za-z][a-z]{{4}}[.;]|(?<![\w.])\d{{1,2}}[.\d]*\.|[.;:] *+\r?\n)(?:{0}|[(\[])*+\z)",
         kSpace, kFunctionWord, kListItem));
-    static const TextPattern kStatuteInSentence(
-        R"(\b(?:Act|Code|Regulations?|Directive|Ordinance|Convention|Treaty|Statutes?|GDPR)\b)"
-        R"((?:[^.;\n]|\.\d|\n(?!\n))*+\z)");
+    static const TextPattern kStatuteBefore(fmt::format(R"({}{}*+\z)", kStatute, kInSentence));
+    // As in "Section 2, as amended, of the Loan Agreement".
+    static const TextPattern kSourceAfter(fmt::format(
+        R"(^{0}*?(?:{1}|\bof\s(?:the|that)\s(?!Agreement)(?:[A-Z]\w*+\s){{0,4}}(?:Agreement|Contract|Lease)\b))",
+        kInSentence, kStatute));
     const size_t offset = list.begin() - text_.begin();
     const std::string_view before =
         text_.substr(0, offset).substr(offset - std::min(offset, kContextByteCount));
     return kSelfAfter.OccursIn(after) || kSelfBefore.OccursIn(before) ||
            (kNoNameAfter.OccursIn(after) && kNoNameBefore.OccursIn(before) &&
-            !kStatuteInSentence.OccursIn(before));
+            !kStatuteBefore.OccursIn(before) && !kSourceAfter.OccursIn(after));
   }
 
  private:

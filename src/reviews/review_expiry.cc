@@ -13,14 +13,18 @@ constexpr size_t kRandomByteCount = 16;
 
 bool IsOfTemporaryReview(const FileInfo& file) {
   return (file.purpose == kReviewPurpose || file.purpose == kReviewResultsPurpose) &&
-         file.name.starts_with(kTemporaryIdPrefix) &&
-         file.name.size() == kTemporaryIdPrefix.size() + 2 * kRandomByteCount;
+         IsTemporaryReviewId(file.name);
 }
 
 }  // namespace
 
 std::string GenerateTemporaryReviewId() {
   return std::string(kTemporaryIdPrefix) + EncodeHex(GenerateRandomBytes(kRandomByteCount));
+}
+
+bool IsTemporaryReviewId(std::string_view id) {
+  return id.starts_with(kTemporaryIdPrefix) &&
+         id.size() == kTemporaryIdPrefix.size() + 2 * kRandomByteCount;
 }
 
 std::map<std::string, int64_t> ListReviewExpiryTimes(const FileTable& table,

@@ -11,9 +11,11 @@
 namespace seqsplit {
 
 std::string GenerateTemporaryReviewId();
+bool IsTemporaryReviewId(std::string_view id);
 
 // Returns the Unix time in milliseconds at which each temporary review in a person's `table`
-// expires, by its ID: `retention_period` after its last result. With a period of 0, none expires.
+// expires, by its ID: `retention_period` after its last result or renewal. With a period of 0, none
+// expires.
 std::map<std::string, int64_t> ListReviewExpiryTimes(const FileTable& table,
                                                      std::chrono::milliseconds retention_period);
 

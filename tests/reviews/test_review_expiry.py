@@ -12,6 +12,8 @@ from reviews.test_review_recovery import build_ask_command
 
 cluster = reviews.cluster
 DAY_S = 86400
+# One note takes far longer than the 5 s between two renewals.
+SLOW_STEP_MODEL = "random:tiny,layers=64,hidden=512,feed_forward=4096"
 
 
 def test_review_of_a_killed_ask_expires_with_the_retention_period(cluster, tmp_path):
@@ -34,3 +36,18 @@ def test_review_of_a_killed_ask_expires_with_the_retention_period(cluster, tmp_p
     time.sleep(6)
     assert len(list_reviews()) == 2
     wait_until(lambda: [item["id"] for item in list_reviews()] == ["rev_temporary_lease"], 60)
+
+
+def test_run_renews_a_temporary_review_during_a_step(start_cluster):
+    cluster = start_cluster("--retention-days", 0.0007, node_count=2, model=SLOW_STEP_MODEL)
+    ana, path = LibraryUser(cluster, "Ana"), f"/v1/reviews/rev_temporary_{32 * '0'}"
+    documents = [{"name": "a.txt", "text": 2000 * "The rent is 5. "}]
+    ana.request_json("PUT", path, {"documents": documents, "question": "Rent?"})
+
+    def get_expiry_time():
+        return ana.request_json("GET", "/v1/reviews")["data"][0]["expires_at"]
+
+    first_time = get_expiry_time()
+    with ana.open_url("POST", f"{path}/run", {"stream": True}):
+        wait_until(lambda: get_expiry_time() > first_time, 15)
+        assert not ana.request_json("GET", path)["results"]

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/request_memory.h"
+#include "reviews/review_expiry.h"
 #include "reviews/sections.h"
 
 namespace seqsplit {
@@ -31,6 +32,9 @@ constexpr int64_t kStepHeadroomBytes = int64_t{48} << 20;
 constexpr int kMaxUnavailableRetryCount = 30;
 constexpr int kMaxErasedStepRetryCount = 8;
 constexpr std::chrono::seconds kCheckpointInterval(5);
+// Both give a shorter interval than the idle timeout in review_cleanup.cc.
+constexpr int kRenewalsPerRetentionPeriod = 16;
+constexpr std::chrono::minutes kMaxRenewalInterval(15);
 constexpr std::chrono::milliseconds kEventInterval(50);
 
 // Computes one result from the answers that it requests. It must be deterministic.
@@ -160,13 +164,23 @@ class ReviewRun {
     }
   }
 
+  // A temporary review expires without writes, and one step can outlast the retention period.
+  bool IsRenewalDue() const {
+    const Duration period = context_.services.cluster.GetSettings()->GetRetentionPeriod();
+    return status_ && !has_all_results_ && period > Duration() && IsTemporaryReviewId(review_.id) &&
+           Clock::now() - store_time_ >=
+               std::min<Duration>(period / kRenewalsPerRetentionPeriod, kMaxRenewalInterval);
+  }
+
   Awaitable<void> StoreResults() {
-    if (unstored_results_.empty()) co_return;
+    if (unstored_results_.empty() && !IsRenewalDue()) co_return;
+    store_time_ = Clock::now();
     const ReviewResults batch = unstored_results_;
     const Status status = co_await RunLibraryWrite(
         context_, [&](Library&) { return store_.AddResults(review_.id, batch); });
     for (const auto& [id, result] : batch) unstored_results_.erase(id);
-    if (!status) RecordFailure(status.error());
+    // A later renewal replaces one that has failed.
+    if (!status && !batch.empty()) RecordFailure(status.error());
   }
 
   // Runs `task` for each index below `task_count`, in order, with up to `concurrency` at a time.
@@ -350,6 +364,7 @@ class ReviewRun {
   size_t max_open_step_count_ = 1;
   size_t open_document_count_ = 1;
   ReviewResults unstored_results_;
+  Clock::time_point store_time_ = Clock::now();
   std::string events_;  // Not sent yet.
   const ReviewDocument* current_document_ = nullptr;
   ReviewDocumentText current_text_;

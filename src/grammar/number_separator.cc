@@ -99,9 +99,9 @@ bool IsInDecimalCommaLanguage(std::string_view sentence) {
       "which", "will", "shall", "that", "this", "to", "with", "What"};
   // Omits the particles of names, such as "de" and "von", and English homographs such as "die".
   static const std::set<std::string_view> kOtherWords = {
-      "Das",  "Der",  "Het",  "af",  "auf",   "che", "das", "dem",  "een",  "ein",
-      "eine", "er",   "es",   "hat", "heeft", "het", "il",  "ist",  "mit",  "og",
-      "por",  "sind", "sono", "tem", "uma",   "una", "und", "voor", "wird", "zijn"};
+      "Das", "Der", "Het",   "af",    "auf", "che", "das",   "dem", "een",  "ein",  "eine",
+      "er",  "es",  "hatte", "tiene", "è",   "é",   "heeft", "het", "il",   "ist",  "mit",
+      "og",  "por", "sind",  "sono",  "tem", "uma", "una",   "und", "voor", "wird", "zijn"};
   bool has_other_word = false;
   for (std::string_view rest = sentence; !rest.empty();) {
     const std::string_view word = rest.substr(0, rest.find_first_of(" \t\"(>"));
@@ -109,7 +109,11 @@ bool IsInDecimalCommaLanguage(std::string_view sentence) {
     if (kEnglishWords.contains(word)) return false;
     // A capitalized word can be a name beside a decimal number, as in "Nestlé 98.125".
     const bool is_lower_case = word >= "a" && (word < "{" || word >= "à");
-    const bool has_accent = word.contains('\xC3') && !word.contains("×") && !word.contains("÷");
+    // English has loanwords with the other accents, such as "façade" and "café".
+    constexpr std::string_view kAccentedLetters[] = {"ä", "ö", "ü", "ß", "á", "í", "ó",
+                                                     "ú", "ã", "õ", "å", "ø", "æ"};
+    const bool has_accent = std::ranges::any_of(
+        kAccentedLetters, [&](std::string_view letter) { return word.contains(letter); });
     has_other_word |=
         (has_accent && (is_lower_case || sentence.contains("m²"))) || kOtherWords.contains(word);
   }
@@ -212,12 +216,13 @@ bool UsesPointGroups(std::string_view prompt) {
 
 std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text) {
   std::vector<std::string_view> numbers = ListNumbers(text);
-  // Mexican Spanish has the English notation, as in 1,250.75.
-  const bool has_comma_groups = std::ranges::any_of(numbers, [&](std::string_view number) {
-    const size_t offset = number.find('.');
-    return offset != std::string_view::npos && offset > kGroupDigitCount &&
-           number[offset - kGroupDigitCount - 1] == ',' && !IsInDelimitedRow(text, number);
-  });
+  // Swiss German has a decimal point, and so has Mexican Spanish, as in 1,250.75.
+  const bool has_decimal_points =
+      text.contains("CHF") || std::ranges::any_of(numbers, [&](std::string_view number) {
+        const size_t offset = number.find('.');
+        return offset != std::string_view::npos && offset > kGroupDigitCount &&
+               number[offset - kGroupDigitCount - 1] == ',' && !IsInDelimitedRow(text, number);
+      });
   std::erase_if(numbers, [&](std::string_view number) {
     const std::string_view before(text.begin(), number.begin()), after(number.end(), text.end());
     if (!HasPointGroups(number) || IsInDelimitedRow(text, number) || after.starts_with('%') ||
@@ -230,10 +235,18 @@ std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text) {
         !has_several_points && (before.empty() || std::string_view("\n[(").contains(before.back()));
     if (number.contains(',') && !can_be_fields) return false;
     // Without a currency or decimals, several points can be those of an identifier or an address.
-    return has_several_points || has_comma_groups || IsIdentifierOrDollarAmount(before, after) ||
+    return has_several_points || has_decimal_points || IsIdentifierOrDollarAmount(before, after) ||
            !IsInDecimalCommaLanguage(FindSentence(text, number));
   });
   return numbers;
+}
+
+bool HasPointGroupedAmount(std::string_view text) {
+  return !ListPointGroupedNumbers(text).empty() ||
+         std::ranges::any_of(ListNumbers(text), [&](std::string_view number) {
+           return HasPointGroups(number) && IsEuroAmount(text, number) &&
+                  !IsInDelimitedRow(text, number);
+         });
 }
 
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,

@@ -25,6 +25,9 @@ bool UsesPointGroups(std::string_view prompt);
 // as for 1.975,50, or their sentence is in a language with a decimal comma, as for "1.250 m²".
 std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text);
 
+// Returns whether `text` has such a number, or an amount such as "1.250 €" in any language.
+bool HasPointGroupedAmount(std::string_view text);
+
 // A response ends with `digits`, and its grammar has rejected `token`. Returns whether a further
 // digit would change the number that the model was writing: true for the "." of 975.50 and the "-"
 // of 10-15, but false for the "," of 1,250 and for a magnitude such as " million". A "," or "." has

@@ -51,10 +51,7 @@ ChatOptions AddNumberInstruction(ChatOptions options, std::span<const ChatMessag
   std::string& instruction = options.format_instruction;
   if (!instruction.contains(kNumberType) && !options.tools_json.contains(kNumberType))
     return options;
-  const auto has_point_groups = [](const ChatMessage& message) {
-    return UsesPointGroups(message.content) || !ListPointGroupedNumbers(message.content).empty();
-  };
-  if (std::ranges::none_of(messages, has_point_groups)) return options;
+  if (std::ranges::none_of(messages, HasPointGroupedAmount, &ChatMessage::content)) return options;
   if (instruction.contains(kNumberType)) {
     const size_t offset = instruction.find('{');
     ordered_json schema = ordered_json::parse(instruction.substr(offset));

@@ -41,14 +41,38 @@ TEST(NumberInstructionTest, StatesTheValueOfEachNumberWhosePointsSeparateGroups)
 }
 
 TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
-  for (const char* content :
-       {"Acme,4.125,36", "rate,months\n4.125,36", "[4.125,36]", "[4.125,4.250,4.375]",
-        "48.137,11.575", "EUR 1.085 for a dollar", "EUR 1.085 per pound, and a fee of 80,50 €",
-        "0.125 € und 80,50 €", "The parcel has 2.375 acres.", "| Société Générale | 101.250 |",
-        "Banco de Chile 98.125", "CPF 123.456.789-09", "UID CHE-123.456.789",
-        "Das Patent ist EP 1.234.567", "Das Aktenzeichen ist 1.250/27", "Punch die: Ø 1.250 in",
-        "Der Server ist 192.168.100.200"}) {
+  for (const char* content : {"Acme,4.125,36",
+                              "rate,months\n4.125,36",
+                              "[4.125,36]",
+                              "[4.125,4.250,4.375]",
+                              "48.137,11.575",
+                              "EUR 1.085 for a dollar",
+                              "EUR 1.085 per pound, and a fee of 80,50 €",
+                              "0.125 € und 80,50 €",
+                              "The parcel has 2.375 acres.",
+                              "| Société Générale | 101.250 |",
+                              "Banco de Chile 98.125",
+                              "Hard hat price: 4.125",
+                              "façade: 1.125",
+                              "José's flat: 45.125 m²",
+                              "Der Kurs beträgt 1.085, die Gebühr CHF 12.50",
+                              "CPF 123.456.789-09",
+                              "UID CHE-123.456.789",
+                              "Das Patent ist EP 1.234.567",
+                              "Das Aktenzeichen ist 1.250/27",
+                              "Punch die: Ø 1.250 in",
+                              "Der Server ist 192.168.100.200"}) {
     EXPECT_EQ(ListStatedValues(content), std::vector<double>()) << content;
+  }
+}
+
+// The instruction can make a model write 48050.
+TEST(NumberInstructionTest, IsOmittedWithoutAnAmountWithPointGroups) {
+  const ChatOptions options{.format_instruction = R"(Schema: {"type":"number"})"};
+  for (const char* content : {"Patent EP 1.234.567 costs $480.50", "$480.50 or 80,50 €"}) {
+    const ChatMessage message{.role = "user", .content = content};
+    EXPECT_EQ(AddNumberInstruction(options, {&message, 1}).format_instruction,
+              options.format_instruction);
   }
 }
 

@@ -70,8 +70,8 @@ A scan's table is now divided so if that uses all its lines, two labels are lowe
 
 **Cause.** Two rules alone made a band one row, and any column of amounts counted as the values of one label.
 
-**Fix.** A label beside an amount stays there, unless it is drawn before the lines above it or is centred like the page's other labels. A label of several lines takes amounts only if it is two adjacent lines.
+**Fix.** A label beside an amount stays there, unless it is drawn before the lines above it or is centred like the page's other labels. In a scan, one at the bottom of its band never moves: a wrapped label, or one beside "nil", still took the subtotal. A label of several lines takes amounts only if it is two adjacent lines.
 
-**Cost.** Of the 200 scans, 144 are right instead of 166, still including all of 0.3.0's.
+**Cost.** Of the 200 scans, 138 are right instead of 166, still including all of 0.3.0's.
 
 **Test.** `test_label_below_a_subtotal_keeps_its_amount`.

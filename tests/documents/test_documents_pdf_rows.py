@@ -263,6 +263,19 @@ def test_label_below_a_subtotal_keeps_its_amount(line_count, is_scan, column_cou
     assert "| Tax | $510 |" in text
 
 
+def test_label_at_the_bottom_of_a_scans_band_stays_beside_its_value():
+    def paint(canvas):
+        for x, y, text in [(72, 700, "Debtors"), (380, 700, "480"), (380, 670, "480")]:
+            canvas.drawString(x, y, text)
+        canvas.drawString(72, 652, "Creditors")
+        canvas.drawString(380, 652, "none")
+        for y in [716, 688, 640]:
+            canvas.line(60, y, 500, y)
+
+    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
+    assert "| Creditors | none |" in text
+
+
 def test_label_beside_a_remark_has_the_amounts_above_it():
     cells = [(72, 700, ["Rent"]), (170, 700, ["$398"]), (270, 700, ["$855"]), (72, 666, ["Heat"])]
     cells += [(170, 680, ["$282", "plus VAT"]), (270, 680, ["$127", "plus VAT"])]

@@ -96,8 +96,7 @@ bool StartsWithValue(const Cell& values) {
 
 bool IsBesideAmount(const Cell& label, const Cell& values) {
   return std::ranges::any_of(values, [&](const TextRow& line) {
-    return !IsBelow(label[0][0], line[0]) && !IsBelow(line[0], label[0][0]) &&
-           ParseAmountUnit(line);
+    return !ListValueOffsets(label, {line}).empty() && ParseAmountUnit(line);
   });
 }
 
@@ -151,7 +150,10 @@ struct LabeledRow {
 
   bool IsLabelDrawnFirst() const { return GetDrawRange(label).second < GetDrawRange(values).first; }
   // Accounts have subtotals without a label, in rows of their own.
-  bool CanFollowSubtotal() const { return !IsLabelDrawnFirst() && IsBesideAmount(label, values); }
+  bool CanFollowSubtotal() const {
+    return !IsLabelDrawnFirst() &&
+           (alignment == LabelAlignment::kBottom || IsBesideAmount(label, values));
+  }
 };
 
 // A producer that draws a cell at a time moves up from such a label to the first value.
@@ -376,10 +378,10 @@ enum class RowAction : uint8_t {
 RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
   using enum RowAction;
   const Cell &label = row.label, &values = row.values;
-  if (!CanLabelSingleLines(label, values)) return kRaise;
-  if (HasSeveralFields(label)) return kKeep;
   const bool is_centered = row.alignment == LabelAlignment::kMiddle;
   if (row.CanFollowSubtotal() && !(is_centered && is_usual_alignment)) return kKeep;
+  if (!CanLabelSingleLines(label, values)) return kRaise;
+  if (HasSeveralFields(label)) return kKeep;
   // A label beside "plus VAT" has the only amount above it.
   const auto has_amount = [](const TextRow& line) { return ParseAmountUnit(line).has_value(); };
   if (label.size() == 1 && row.is_in_table && std::ranges::count_if(values, has_amount) == 1 &&
@@ -410,8 +412,8 @@ bool RaiseRowLabels(PageContent& content) {
   AddRowsByCentering(content, rows);
   std::multiset<LabelAlignment> alignments;
   const auto shows_alignment = [](const LabeledRow& row) {
-    return !CanLabelSingleLines(row.label, row.values) ||
-           (StartsWithValue(row.values) && !row.CanFollowSubtotal());
+    return !row.CanFollowSubtotal() &&
+           (!CanLabelSingleLines(row.label, row.values) || StartsWithValue(row.values));
   };
   for (const LabeledRow& row : rows) {
     if (shows_alignment(row)) alignments.insert(row.alignment);

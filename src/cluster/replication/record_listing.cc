@@ -152,7 +152,7 @@ bool RecordListing::IsComplete(const std::vector<NodeId>& missing_nodes) const {
   if (missing_count < copy_count || !is_blob_list) return missing_count < copy_count;
   // After a removal, no store is restored until every member has reported. Each still has all its
   // own copies, so only the removed nodes are missing in its place.
-  int64_t remaining_copy_count = copy_count;
+  std::optional<int64_t> remaining_copy_count;
   for (const NodeId& node : missing_nodes) {
     const auto reply = broadcast_->GetReplies().find(node);
     if (reply == broadcast_->GetReplies().end() ||
@@ -162,12 +162,13 @@ bool RecordListing::IsComplete(const std::vector<NodeId>& missing_nodes) const {
     const wire::RestoredState& state = reply->second.list_reply().last_restored_state();
     const std::optional<int> retirement_count =
         CountRetirements(storage_set.GetConfiguration(), state.retired_digest(), kReplicaCount - 1);
-    if (retirement_count.value_or(0) == 0) continue;
+    if (!retirement_count) continue;
     --missing_count;
-    remaining_copy_count = std::min<int64_t>(remaining_copy_count,
+    if (*retirement_count == 0) continue;  // It has joined since, and knows of no removal.
+    remaining_copy_count = std::min<int64_t>(remaining_copy_count.value_or(copy_count),
                                              state.blob_commit_machine_count() - *retirement_count);
   }
-  return missing_count < remaining_copy_count;
+  return missing_count < remaining_copy_count.value_or(0);
 }
 
 bool RecordListing::IsAwaited(const NodeId& node) const {

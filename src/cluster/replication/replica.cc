@@ -29,6 +29,22 @@ void SetNextCursor(const wire::RecordMetadata& last_record, wire::ListReply& rep
   reply.mutable_next_cursor()->set_response_id(last_record.response_id());
 }
 
+// Returns nothing unless the store has all its own copies. One that has joined and never been
+// restored states the current digest, since it has never had another configuration's copies.
+std::optional<wire::RestoredState> FindLastRestoredState(const ReplicationContext& context) {
+  const wire::StoreStatus& status = context.store.GetStatus();
+  if (!status.is_verified() || status.state().is_restored()) return std::nullopt;
+  const wire::VoterState& voter = context.store.GetVoterState();
+  if (voter.has_last_restored_state()) return voter.last_restored_state();
+  const wire::StorageNode* member =
+      FindStorageNode(context.storage_set.GetConfiguration().nodes(), context.view.self);
+  if (member == nullptr || member->joining_disk_id() != status.state().disk_id())
+    return std::nullopt;
+  wire::RestoredState state;
+  state.set_retired_digest(context.storage_set.GetRetiredDigest());
+  return state;
+}
+
 // Keeps those records of `reply` for which the event of their ReadListedMetadata has a value.
 void AddListedMetadata(StoreEvent event, wire::ListReply& reply) {
   google::protobuf::RepeatedPtrField<wire::ListedRecord> records;
@@ -260,9 +276,8 @@ void Replica::HandleList(const ReplyAddress& address, const wire::ListRequest& r
   wire::ReplicationMessage message;
   wire::ListReply& reply = *message.mutable_list_reply();
   reply.set_is_complete(context_.directory.IsRestored(context_.view.self));
-  if (const wire::VoterState& voter = context_.store.GetVoterState();
-      voter.has_last_restored_state() && context_.store.GetStatus().is_verified())
-    *reply.mutable_last_restored_state() = voter.last_restored_state();
+  if (const auto state = FindLastRestoredState(context_))
+    *reply.mutable_last_restored_state() = *state;
   for (const auto& [node, member] : context_.view.nodes) {
     if (member.is_reachable) reply.add_reachable_nodes(node);
   }

@@ -23,8 +23,9 @@ Tests: `test_repeat_with_an_idempotency_key_undoes_no_change` and `test_repeated
 The load tester's script still found two files in 1 of 12 pauses, and later ran into its timeout of 240 s. The timeout was the lock: each of its 12 repeats waited 15 s. By reading, the second file came from an attempt that failed after its manifest, and was completed later.
 The lock now has the file's ID, and keeps it after a failure, so all attempts write one file. That made the deletion of duplicates unnecessary, and allows a takeover after 3 s. An overlapped upload leaves a second blob until the file's deletion.
 
-OpenAI's SDKs mark a retry with `x-stainless-retry-count`. Without a key or a path, such an upload returns the person's equal file of the last 11 minutes. Such a creation of a matter gets a final 409 that names the equal one:
-returning it could put two programs' files into one matter. The cost is that a retry after a refusal also finds an equal object that was created on purpose.
+OpenAI's SDKs mark a retry with `x-stainless-retry-count`. Without a key or a path, such a retry gets a final 409 that names the person's equal file or matter of the last 11 minutes.
+The first version returned the file. The tester of the fix had the SDK repeat 429s, and 17 uploads of a template got 2 IDs, so one deletion erased others' files. For 2 minutes after a node has refused such a request, it now takes retries for new requests.
+So a lost reply in that time still leaves a second object, and a retry after a failed connection gets the 409 if an equal object was created on purpose.
 
 Nodes disagreed about an unconfirmed upload until their hourly reload. They now list the file of another node's lasting write again, at doubling intervals.
 

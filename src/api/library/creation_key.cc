@@ -14,6 +14,8 @@ constexpr size_t kKeyDigitCount = 9;
 constexpr size_t kParameterDigitCount = 4;
 constexpr size_t kDigitCount = kKeyDigitCount + kParameterDigitCount;
 constexpr size_t kMaxRequestDigestCount = 64;
+constexpr const char* kRetryCountHeader = "x-stainless-retry-count";
+constexpr std::chrono::minutes kMaxRetryDelay(2);
 
 }  // namespace
 
@@ -59,10 +61,22 @@ bool IsWithinSdkRetryPeriod(int64_t unix_ms) {
   return std::chrono::milliseconds(ReadWallClockMs() - unix_ms) < std::chrono::minutes(11);
 }
 
+void RecordRefusal(const RequestContext& context) {
+  const HttpRequest& request = context.GetRequest();
+  if (request.method == "POST" && !request.GetHeader(kRetryCountHeader).empty() &&
+      (request.path.ends_with("/files") || request.path.ends_with("/vector_stores")))
+    context.services.sdk_refusal_unix_ms = ReadWallClockMs();
+}
+
 CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters) {
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
-  const std::string retry_count = context.GetRequest().GetHeader("x-stainless-retry-count");
-  if (key.empty()) return {.is_sdk_retry = !retry_count.empty() && retry_count != "0"};
+  if (key.empty()) {
+    const std::string retry_count = context.GetRequest().GetHeader(kRetryCountHeader);
+    const std::chrono::milliseconds refusal_age(ReadWallClockMs() -
+                                                context.services.sdk_refusal_unix_ms);
+    return {.is_sdk_retry =
+                !retry_count.empty() && retry_count != "0" && refusal_age > kMaxRetryDelay};
+  }
   const std::string key_hash = EncodeHex(ComputeSha256(context.principal.id + "\n" + key));
   return {
       key_hash.substr(0, kKeyDigitCount),

@@ -11,7 +11,8 @@ namespace seqsplit {
 struct CreationKey {
   std::string key_digits;  // Both are empty without the header.
   std::string parameter_digits;
-  // The request has no key, and OpenAI's SDK states that it is a retry, as after a lost reply.
+  // The request has no key, and OpenAI's SDK states that it is a retry. This node has refused no
+  // such request lately, so the cause can be a lost reply.
   bool is_sdk_retry = false;
 
   std::string GenerateId(std::string_view prefix) const;
@@ -32,6 +33,10 @@ struct CreationKey {
 
 // True if the first attempt of an SDK's retry can have created an object at `unix_ms`.
 bool IsWithinSdkRetryPeriod(int64_t unix_ms);
+
+// Call this for a reply with status 429 or 503. The SDK repeats that too, and an equal object is
+// then another request's.
+void RecordRefusal(const RequestContext& context);
 
 CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters);
 

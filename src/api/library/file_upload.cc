@@ -1,6 +1,7 @@
 #include "api/library/file_upload.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "api/http/multipart_form.h"
 #include "api/library/library_format.h"
@@ -34,7 +35,6 @@ struct Upload {
   std::string_view bytes;  // A view of the request's body.
   json sync_source;
   CreationKey key;
-  bool is_sdk_retry = false;  // Set only without a key and a path.
 };
 
 bool AreValidAttributes(const json& attributes) {
@@ -96,24 +96,35 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
   upload.key = ParseCreationKey(context, json({file.sha256, file.name, file.purpose,
                                                file.attributes_json, file.text_encoding})
                                              .dump());
-  upload.is_sdk_retry = upload.key.is_sdk_retry && GetPath(file).is_null();
   file.uploader_id = context.principal.id;
   file.first_readable_rotation = context.principal.first_readable_rotation;
   return upload;
 }
 
 bool IsRepeatable(const Upload& upload) {
-  return !GetPath(upload.file).is_null() || !upload.key.key_digits.empty() || upload.is_sdk_retry;
+  return !GetPath(upload.file).is_null() || !upload.key.key_digits.empty();
 }
 
-// True if an earlier attempt of an SDK's retry can have stored `stored`.
-bool IsRetriedUpload(const Upload& upload, const FileInfo& stored) {
+// The equal file can also be another request's, whose deletion would erase this one's. So a retry
+// without a key or a path does not get it.
+Status CheckIsNoRetriedUpload(Library& library, const Upload& upload) {
+  if (!upload.key.is_sdk_retry || IsRepeatable(upload)) return {};
   const auto get_fields = [](const FileInfo& file) {
     return std::tie(file.sha256, file.name, file.purpose, file.attributes_json, file.text_encoding,
                     file.uploader_id, file.first_readable_rotation);
   };
-  return upload.is_sdk_retry && get_fields(stored) == get_fields(upload.file) &&
-         IsWithinSdkRetryPeriod(GetLibraryIdTime(stored.id));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles files,
+                            library.ListReachableFiles(upload.file.owner_id));
+  for (const auto& [id, stored] : files.table->files | std::views::reverse) {
+    if (get_fields(*stored) != get_fields(upload.file) ||
+        !IsWithinSdkRetryPeriod(GetLibraryIdTime(id)))
+      continue;
+    return MakeError(ErrorCode::kConflict,
+                     "An earlier attempt of this request can have stored the file {}. Use that, or "
+                     "send a new request. With an Idempotency-Key, a retry returns its file.",
+                     id);
+  }
+  return {};
 }
 
 // Adds the attributes and the sync source of `upload` to those of an equal file.
@@ -147,7 +158,6 @@ ApiResult<std::optional<FileInfo>> FindEqualFile(Library& library, const Upload&
                       !ListSyncSources(stored).empty());
   };
   for (const auto& [id, stored] : table->files) {
-    if (IsRetriedUpload(upload, *stored)) equal_file = *stored;  // The latest one.
     SEQSPLIT_RETURN_IF_ERROR(upload.key.MatchId(id));
     if (stored->sha256 == file.sha256 && upload.key.HasChangedFile(*stored)) return *stored;
     if (path.is_null() || stored->sha256 != file.sha256 || stored->name != file.name ||
@@ -313,6 +323,7 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     if (owner_id != user.person_id)
       SEQSPLIT_RETURN_IF_ERROR(library.CheckAccess(user, owner_id, MatterRole::kEdit));
     SEQSPLIT_ASSIGN_OR_RETURN(upload, ParseUpload(context, owner_id));
+    SEQSPLIT_RETURN_IF_ERROR(CheckIsNoRetriedUpload(library, upload));
     SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<FileInfo> stored, FindEqualFile(library, upload));
     if (!stored || NeedsConversion(*stored, upload)) return std::nullopt;
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, library.IsBeingWritten(*stored));

@@ -203,12 +203,7 @@ ApiResult<std::vector<FileInfo>> CreateEmptyMatter(RequestContext& context, Libr
           SEQSPLIT_RETURN_IF_ERROR(CheckIsNoRetriedCreation(read_registry, user, matter));
         return BuildMatterCreation(read_registry, user, matter, time);
       });
-  if (!status) {
-    ApiError error = key.MarkUnconfirmed(status.error());
-    error.is_repeat_unsafe |=
-        status.error().code == ErrorCode::kConflict;  // The SDK repeats a 409.
-    return std::unexpected(std::move(error));
-  }
+  if (!status) return std::unexpected(key.MarkUnconfirmed(status.error()));
   if (key.key_digits.empty()) return files;
   SEQSPLIT_ASSIGN_OR_RETURN(context.id, QueryCreatedMatter(context, library, key));
   if (context.id.empty()) return MakeUnknownMatterError();

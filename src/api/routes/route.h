@@ -51,6 +51,7 @@ struct ApiServices {
   // Read once, because a hung disk would block an I/O thread. A node restarts when its CA changes.
   const Result<std::string> authority_certificate = ReadFile(settings.authority_certificate_file);
   std::atomic<bool> is_initial_key_registered = false;
+  std::atomic<int64_t> sdk_refusal_unix_ms = 0;  // See RecordRefusal.
   // Each request that a drain waits for holds a copy.
   const std::shared_ptr<int> open_request_token = std::make_shared<int>();
   ConversationTimes conversation_times;

@@ -9,6 +9,7 @@
 #include "api/audit/request_audit.h"
 #include "api/comparison/comparison_routes.h"
 #include "api/comparison/export_routes.h"
+#include "api/library/creation_key.h"
 #include "api/library/library_access.h"
 #include "api/node_urls.h"
 #include "api/people/authentication.h"
@@ -332,6 +333,7 @@ Awaitable<void> Router::HandleExchange(HttpExchange& exchange, std::string clien
   if (response.status == kClientLeftStatus) {
     throw boost::system::system_error(boost::asio::error::connection_aborted);
   }
+  if (status == 429 || status == 503) RecordRefusal(context);
   if (!result) services_.metrics.errors.Add({{"code", result.error().code}}).Increment();
   if (exchange.GetSentStatus() == 0) co_await SendResponse(context, std::move(response));
 }

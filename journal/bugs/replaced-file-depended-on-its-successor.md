@@ -12,11 +12,13 @@
 | An update through a node of 0.3.0 dropped a file's sync sources (by reading) | Only three of the new fields were inherited |
 
 **Fix.** One rule replaces the chain in `replaced_blob_ids`: a replaced blob says so in a manifest of its own, and a file is the latest of its blobs that is not obsolete. Nothing that happens to the successor can undo that.
-The order of times is gone: a cycle means that each file was deleted by somebody, so both are obsolete. The manifest states a purpose and a text size that 0.3.0 neither lists, searches nor matches. A merge during a hold replaces blobs in the same way.
+A lock on each of the two files prevents cycles, in place of the order of times. The manifest states a purpose and a text size that 0.3.0 neither lists, searches nor matches. A merge during a hold replaces blobs in the same way.
+
+**Wrong guess.** The first version allowed a cycle, as each of its files was deleted by somebody. The tester of the fix lost both versions to two opposite requests, each of which promises that one stays (`test_two_files_that_replace_each_other_at_once_leave_one`).
 
 **Rejected.** Checking the table again after the link fixes only the first row. Listing replaced blobs in the write log would make 0.3.0 write a new blob, also for an attachment, but each write reads that log, and a `sync` can replace 50,000 files in one hold.
 
-**Cost.** One more manifest and one more catalog change for each replaced file. A replacement whose successor is deleted first gets 409.
+**Cost.** One more manifest, one more catalog change and four Paxos slots for each replaced file. A replacement whose successor is deleted first gets 409.
 
 **Open.** During a hold, a node of 0.3.0 confirms the attachment of a replaced file's ID, and the file stays deleted. It writes nothing that would tell that from an update of the old blob.
 

@@ -135,6 +135,8 @@ class Library final : public LibraryReader {
   Result<std::vector<FileInfo>> ListCurrentBlobs(const FileTable& table,
                                                  const std::string& owner_id,
                                                  const std::string& file_id);
+  Status ReplaceLockedFile(const LibraryUser& user, const std::string& owner_id,
+                           const std::string& file_id, const std::string& successor_id);
   Status EraseSupersededManifests(const FileInfo& file);
   Status EraseObsoleteFiles(const std::string& owner_id);
   Result<std::string> ReadParts(const FileInfo& file, const std::vector<std::string>& part_ids);

@@ -82,6 +82,21 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
 Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id,
                             const std::string& file_id, const std::string& successor_id) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
+  if (successor_id == file_id) return ReplaceLockedFile(user, owner_id, file_id, successor_id);
+  // Without both locks, simultaneous replacements could form a cycle, which leaves no version.
+  const auto run_exclusively = [&](const std::string& id, const std::function<Status()>& change) {
+    return revisions_.RunExclusively(owner_id, "replacement/" + id, 0,
+                                     [&](int64_t) { return change(); });
+  };
+  return run_exclusively(std::min(file_id, successor_id), [&] {
+    return run_exclusively(std::max(file_id, successor_id), [&] {
+      return ReplaceLockedFile(user, owner_id, file_id, successor_id);
+    });
+  });
+}
+
+Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& owner_id,
+                                  const std::string& file_id, const std::string& successor_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
   if (!table->files.contains(file_id))
     return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);

@@ -144,9 +144,13 @@ Result<bool> RevisionAllocator::IsNodeMissing(const std::string& node_id) {
   SEQSPLIT_ASSIGN_OR_RETURN(
       const StatusRead status,
       client_.RunCall<StatusRead>(ReadStatusCall{.includes_requests = false}));
-  const json missing_nodes =
-      json::parse(status.json).value("/storage/missing_nodes"_json_pointer, json());
-  return std::ranges::count(missing_nodes, json(node_id)) > 0;
+  // Behind one broken link, a node still works through the others.
+  const json nodes = json::parse(status.json).at("nodes");
+  return std::ranges::all_of(nodes, [&](const json& node) {
+    if (!node.value("is_reachable", false) || !node.value("stores_records", false)) return true;
+    const json& peers = node.at("unreachable_peers");
+    return std::ranges::count(peers, json(node_id)) > 0;
+  });
 }
 
 Status RevisionAllocator::RunExclusively(const std::string& owner_id, const std::string& lock_name,

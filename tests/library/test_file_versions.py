@@ -10,7 +10,7 @@ import openai
 import pytest
 from api_support import CHAT_PATH, create_openai_client
 from library_support import LibraryUser, build_file_question, encode_form
-from local_cluster import wait_until
+from local_cluster import run_seqsplit, wait_until
 from records.test_record_safety import erase_store, wait_until_restored
 from review_support import MatterEditor
 
@@ -37,6 +37,19 @@ def test_replacement_that_overlaps_the_deletion_of_its_successor_is_true(cluster
             status = replacement.result()
             is_listed = old_id in editor.user.list_file_ids(editor.matter_id, node=cluster.nodes[2])
             assert (status, is_listed) in [(200, False), (409, True)]
+
+
+def test_two_files_that_replace_each_other_at_once_leave_one(cluster, editor):
+    def replace_file(file_ids, node):
+        path = "{}/{}?replaced_by={}".format(editor.files_path, *file_ids)
+        with editor.user.open_url("DELETE", path, node=node) as response:
+            return response.status
+
+    ids = [editor.upload_file("lease.txt", f"Version {n}") for n in (1, 2)]
+    with ThreadPoolExecutor() as executor:
+        statuses = list(executor.map(replace_file, [ids, ids[::-1]], cluster.nodes))
+    assert sorted(statuses) == [200, 409]
+    assert editor.user.list_file_ids(editor.matter_id) == {ids[statuses.index(409)]}
 
 
 def test_repeated_upload_keeps_a_simultaneous_update(cluster, editor):
@@ -85,16 +98,28 @@ def test_keyed_repeat_keeps_updated_attributes(cluster, editor, kind):
 
 
 def test_upload_that_the_sdk_repeats_after_a_lost_reply_is_stored_once(cluster, editor):
-    files = create_openai_client(cluster.nodes[0], editor.user.api_key).files
+    # The refusal below affects this node's later requests.
+    files = create_openai_client(cluster.nodes[2], editor.user.api_key).files
 
     def upload_file(content, retry_count):
         headers = {"x-stainless-retry-count": retry_count}
         return files.create(file=("a.txt", content), purpose="assistants", extra_headers=headers).id
 
-    first_id, second_id = upload_file(b"Rent", "0"), upload_file(b"Rent", "0")
-    assert upload_file(b"Rent", "1") == second_id
-    other_id = upload_file(b"Term", "1")
-    assert sorted(editor.user.list_file_ids(None)) == [first_id, second_id, other_id]
+    ids = [upload_file(b"Rent", "0"), upload_file(b"Rent", "0"), upload_file(b"Term", "1")]
+    with pytest.raises(openai.ConflictError, match=ids[1]) as error:
+        upload_file(b"Rent", "1")
+    assert error.value.response.headers["x-should-retry"] == "false"
+    assert editor.user.list_file_ids(None) == set(ids)
+
+    def send_invalid_upload(_):
+        options = {"headers": {"x-stainless-retry-count": "0"}, "node": cluster.nodes[2]}
+        with editor.user.open_url("POST", "/v1/files", {}, **options) as response:
+            return response.status
+
+    with ThreadPoolExecutor(16) as executor:
+        wait_until(lambda: 429 in set(executor.map(send_invalid_upload, range(200))), 60)
+    time.sleep(1)  # The rate limit admits requests again.
+    assert upload_file(b"Rent", "1") not in ids
 
 
 def test_matter_that_the_sdk_repeats_after_a_lost_reply_is_created_once(cluster, editor):
@@ -164,7 +189,9 @@ def test_nodes_order_a_reattached_file_alike_after_restarts(start_cluster):
         assert [file["id"] for file in page["data"]] == [ids[1], ids[0]]
 
 
-def test_library_works_after_the_removal_of_an_emptied_node_with_another_off(start_cluster):
+def test_library_works_after_the_removal_of_an_emptied_node_with_another_off(
+    start_cluster, tmp_path
+):
     cluster = start_cluster(node_count=6)
     wait_until_restored(cluster.nodes)
     editor, (other, removed, absent) = MatterEditor(LibraryUser(cluster, "Ana")), cluster.nodes[3:]
@@ -177,6 +204,20 @@ def test_library_works_after_the_removal_of_an_emptied_node_with_another_off(sta
     assert not cluster.nodes[0].request_json("/v1/cluster")["storage"]["is_restored"]
     editor.set_file_state(file_id, "signed")
     assert [file["attributes"] for file in editor.list_files(node=other)] == [{"state": "signed"}]
+    config_path, founder = tmp_path / "member.toml", cluster.nodes[0]
+    config_path.write_text(
+        f'data_dir = "{founder.data_dir}"\nsecret_file = "{cluster.directory}/secret"\n'
+        f'peer_address = "{founder.get_option("--peer-listen")}"\n'
+    )
+    join_command = run_seqsplit("join-command", "--config", config_path).stdout
+    (tmp_path / "secret").write_text(join_command.split()[-1])
+    joined = cluster.describe_new_node("spare", secret_file=tmp_path / "secret")
+    cluster.start_node(joined, wait_until_ready=False)
+    wait_until(lambda: "spare" in other.request_json("/v1/cluster")["storage"]["voters"])
+    wait_until(joined.is_ready)
+    # The joined store counts once it is verified, which takes a lease's duration with a node off.
+    request = ("POST", f"{editor.files_path}/{file_id}", {"attributes": {"state": "final"}})
+    wait_until(lambda: editor.user.open_url(*request).status == 200)
     # The three machines that are missing now can have every copy of a manifest.
     other.stop()
     with editor.user.open_url(

@@ -163,9 +163,15 @@ def test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfir
     table = editor.write_table("rev_1", "Leases")
     file_ids = [editor.upload_file("lease.txt", "Text") for _ in range(8)]
     testbed.partition_network(["node1"], ["node2"])
-    with ThreadPoolExecutor(len(file_ids)) as executor:
+    with ThreadPoolExecutor(len(file_ids) + 1) as executor:
         wait_until(lambda: nodes[1].request_json("/v1/cluster")["storage"]["missing_nodes"])
-        list(executor.map(lambda id: editor.set_file_state(id, "signed", node=nodes[1]), file_ids))
+        # The first file is edited through both ends of the link.
+        edits = [(file_ids[0], nodes[2]), *((file_id, nodes[1]) for file_id in file_ids)]
+        list(
+            executor.map(
+                lambda edit: editor.set_file_state(edit[0], edit[1].id, node=edit[1]), edits
+            )
+        )
         testbed.heal_network()
         wait_until(lambda: not nodes[2].request_json("/v1/cluster")["storage"]["missing_nodes"])
 

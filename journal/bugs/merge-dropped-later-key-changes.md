@@ -12,7 +12,7 @@
 
 **Rejected.** Writing a confirmation with the entry's version plus one. A merged purge keeps a person's newer records only because their confirmation has a version of the new cluster.
 
-**What the tester of this fix found.** The replacement was still dropped if the new cluster had repeated the revocation. The emptied slot of a restored key now keeps its ID and `source_version`.
+**What the tester of this fix found.** The replacement was still dropped if the new cluster had repeated the revocation. The emptied slot of a restored key now keeps its ID and `source_version`. At first a merge ranked such a slot by its own later version, so the new cluster's own backup erased the replacement again.
 
 **Limit.** If both clusters have put a new key into one slot, the new cluster's stays.
 

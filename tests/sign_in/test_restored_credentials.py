@@ -150,6 +150,7 @@ def test_merge_adds_the_changes_after_the_backup(
         new.nodes[0].request_json(
             f"/v1/me/keys/{revoked_key['id']}", method="DELETE", api_key=token
         )
+    new.run_command("backup", "--output", tmp_path / "own")
     new.run_command("merge", cluster.directory)
     new.run_command("keys", "confirm", "--all", check=not steps_before_merge)
 
@@ -159,7 +160,8 @@ def test_merge_adds_the_changes_after_the_backup(
     assert list_statuses() == [401, 401, 401]
     assert new.run_command("keys", "confirm", revoked_key["id"], check=False).returncode != 0
     new.run_command("keys", "confirm", *(key["id"] for key in new_keys))
-    new.run_command("merge", cluster.directory)
+    for source in (cluster.directory, tmp_path / "own"):
+        new.run_command("merge", source)
     assert list_statuses() == [401, 200, 200]
     keys = [new.nodes[0].request_json("/v1/me", api_key=person["api_key"]) for person in people]
     assert [key.get("whole_document_deadline_ms") for key in keys] == [20000, 30000]

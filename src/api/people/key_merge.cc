@@ -124,8 +124,8 @@ void MergeCredentialEntries(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kCredentialRegistryPrefix)) continue;
     std::optional<Credential> credential = ParseCredential(entry.key(), entry.value());
-    const int64_t source_version =
-        GetSourceVersion(entry, credential ? credential->source_version : 0);
+    const SlotOrigin origin = ParseSlotOrigin(entry.value());
+    const int64_t source_version = GetSourceVersion(entry, origin.source_version);
     if (credential) {
       credential->source_version = source_version;
       entry.set_value(BuildMergedSlotValue(catalog, *credential));
@@ -137,8 +137,10 @@ void MergeCredentialEntries(const Catalog& catalog, Catalog::Entries& entries) {
     const std::string value = entry.value();
     entry = *slot;
     const SlotOrigin restored = ParseSlotOrigin(slot->value());
-    if (restored.source_version != 0 && source_version > restored.source_version &&
-        (!credential || credential->GetId() != restored.credential_id))
+    const bool is_later = origin.credential_id == restored.credential_id
+                              ? !credential  // It is the revocation of that key.
+                              : source_version > restored.source_version;
+    if (restored.source_version != 0 && is_later && value != slot->value())
       ReviseEntry(value, entry);
   }
 }

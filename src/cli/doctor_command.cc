@@ -312,7 +312,6 @@ void CheckDamagedFiles(Report& report, const json& damaged_files) {
 
 void CheckLastBackup(Report& report, const ClusterEndpoints& endpoints) {
   constexpr std::chrono::hours kMaxAge(48);  // A nightly backup has then been missed.
-  constexpr std::chrono::hours kMaxClockSkew(1);
   const Result<json> reply = RequestJson(endpoints, {.path = "/v1/admin/backup"});
   if (!reply) return Report::RecommendCheck(false, "last backup", reply.error().message);
   CheckDamagedFiles(report, reply->value("damaged_files", json::array()));
@@ -326,13 +325,9 @@ void CheckLastBackup(Report& report, const ClusterEndpoints& endpoints) {
       age < std::chrono::hours(2) ? fmt::format("{} min", age / std::chrono::minutes(1))
       : age < kMaxAge             ? fmt::format("{} hours", age / std::chrono::hours(1))
                                   : fmt::format("{} days", age / std::chrono::days(1));
-  // The clock of the backup's node was ahead, or that of this one is behind.
-  const bool is_age_unknown =
-      std::chrono::seconds(backup.value("age_s", int64_t{0})) < -kMaxClockSkew;
   Report::RecommendCheck(
-      age < kMaxAge && !is_age_unknown,
-      fmt::format("last backup ({}, {} records, by key {} from {})",
-                  is_age_unknown ? "dated in the future by a wrong clock" : age_text + " ago",
+      age < kMaxAge,
+      fmt::format("last backup ({} ago, {} records, by key {} from {})", age_text,
                   backup.value("record_count", 0), backup.value("key_id", ""),
                   backup.value("client_address", "")),
       "run `seqsplit backup`, or read `journalctl -u seqsplit-backup` if the timer is enabled");

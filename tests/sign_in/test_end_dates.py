@@ -62,10 +62,13 @@ def test_program_key_survives_a_clock_jump_past_the_end_date(node, directory, of
 
 def test_session_from_a_clock_that_was_ahead_ends_with_its_correction(node, directory, offset_path):
     account = directory.create_account()
-    earlier_token = sign_in(node, account.username)["api_key"]
+
+    def sign_in_ahead():
+        session = sign_in(node, account.username)
+        return session["expires_at"] > time.time() + 19 * 86400 and session["api_key"]
+
     offset_path.write_text("+20d")
-    wait_until(lambda: get_key_status(node, earlier_token) == 401)
-    token = sign_in(node, account.username)["api_key"]
+    token = wait_until(sign_in_ahead)
     assert get_key_status(node, token) == 200
     offset_path.write_text("+0")
     wait_until(lambda: get_key_status(node, token) == 401, 10)

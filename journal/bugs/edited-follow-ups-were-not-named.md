@@ -8,7 +8,7 @@
 
 **Rejected.** Deleting those too: another conversation that starts with the same question, and whose first turn has expired, has the same messages as an edited follow-up. Reading each candidate instead of storing hashes: a program with one fixed first message would wait 2 s for each deletion.
 
-**Cost.** 38 more bytes for each earlier turn, and one list for each earlier message of a deleted turn. They run 64 at a time: one after the other, they exceeded the 2 s for a turn after 20 others on Wi-Fi, as the tester of this fix found.
+**Cost.** 38 more bytes for each earlier turn, and one list for each earlier message of a deleted turn. They run 6 at a time. The tester of this fix found that one at a time exceeded the 2 s for a turn after 20 others on Wi-Fi, and that 64 at a time in 16 deletions stalled a node for 2 s.
 
 **Limits.** A follow-up is missed if 0.3.0 stored it with edits, or if its first message is none of the conversation's, such as a summary. So is one that sends the messages itself and has no token yet: only a lasting marker of the turn's text could refuse it, and that would also refuse a later request with the same text.
 

@@ -16,8 +16,8 @@ using Clock = PendingCall::Clock;
 
 // A deletion needs fewer machines than the search for its later turns, so it does not wait longer.
 constexpr std::chrono::seconds kSearchTimeout(2);
-// Each list takes a round trip to every storage node.
-constexpr size_t kMaxConcurrentListCount = 64;
+// Each list takes a round trip to every storage node, and the core polls all that are open.
+constexpr size_t kMaxConcurrentListCount = 6;
 
 // Finds the records whose prompts contain the record with the ID in the path.
 class LaterTurnSearch {

@@ -39,6 +39,16 @@ A tester of the finished design found seven more bugs. They are in the files of 
 
 A file was at first hidden by its successor's manifest, which [caused six bugs](bugs/replaced-file-depended-on-its-successor.md). It now says so in its own.
 
+## What the model-based test catches
+
+One build had a switch that disabled each mechanism, and ran the test's two seeds.
+
+| Disabled | Result |
+|---|---|
+| The backup's hold | Passed at first: the backup was too short, and a survivor made up for it. The test now pauses the command after its first page, and restores the archive alone. It then failed 3 of 3 runs |
+| A replacement needs a whole successor; only whole files are restored; the order of clusters; three copies at the commit | Each failed with both seeds |
+| The refusal of incomplete lists | Passed, because the test stops only two nodes. `test_three_of_six_nodes_confirm_no_change_of_a_version_that_they_can_lack` fails |
+
 ## A rolling upgrade
 
 Five nodes of 0.3.0 were upgraded in turn, with 41 random changes through all nodes after each. Every node agreed with the model after each step, until a backup's hold made the old nodes list a replaced file.

@@ -4,14 +4,18 @@ SEQSPLIT_LIBRARY_SEED_COUNT sets the number of seeds.
 """
 
 import collections
+import contextlib
 import os
 import random
+import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser
-from local_cluster import wait_until
+from local_cluster import BINARY_PATH, wait_until
 from review_support import MatterEditor
 
 from backups.restore_support import copy_directories, start_nodes, stop_nodes
@@ -103,13 +107,37 @@ class LibraryModel:
         return dict(versions)
 
 
+def has_first_page(archive_path):
+    with contextlib.suppress(FileNotFoundError):
+        paths = archive_path.parent.glob(f"{archive_path.name}*.partial")
+        return any(path.stat().st_size > 256 << 10 for path in paths)
+    return True  # The command has renamed the file.
+
+
 def write_archive_under_edits(cluster, model, path):
     model.editor.user.upload_file(None, bytes(12 << 20), purpose="seqsplit.data")
-    with ThreadPoolExecutor(1) as executor:
-        backup = executor.submit(cluster.run_command, "backup", "--output", path)
-        while not backup.done():
+    command = [BINARY_PATH, "backup", "--output", path, "--cluster", cluster.cluster_file]
+    with subprocess.Popen(command) as backup:
+        # The pause follows the first page, which has the manifests, and precedes most parts.
+        while backup.poll() is None and not has_first_page(path):
+            time.sleep(0.001)
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            model.change_objects(cluster.nodes, 10)
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        while backup.poll() is None:
             model.change_objects(cluster.nodes, 1)
-        backup.result()
+    assert backup.returncode == 0
+
+
+def check_restored_versions(model, versions, backup_indices):
+    assert dict(versions).keys() == model.get_values().keys()
+    # A replacement is an upload and a deletion, and the inputs can have only the upload.
+    for key, count in collections.Counter(key for key, _ in versions).items():
+        assert count <= (2 if key[0] == "synced" else 1), versions
+    for key, value in versions:
+        assert value in model.histories[key][backup_indices[key] :], key
 
 
 def copy_stopped_directories(cluster, path):
@@ -139,6 +167,11 @@ def test_library_has_every_confirmed_change(start_cluster, tmp_path, seed):
     backup_indices = {key: len(history) - 1 for key, history in model.histories.items()}
     if seed % 2 == 0:
         write_archive_under_edits(old, model, tmp_path / "backup")
+        # The survivor below could make up for what the archive lacks.
+        trial = start_cluster("--restore", tmp_path / "backup", name="trial", node_count=2)
+        trial.run_command("keys", "confirm", "--all")
+        check_restored_versions(model, model.list_versions(trial.nodes[0]), backup_indices)
+        stop_nodes(trial)
     else:
         copy_stopped_directories(old, tmp_path / "backup")
         wait_until(lambda: has_restored_stores(old))
@@ -151,13 +184,8 @@ def test_library_has_every_confirmed_change(start_cluster, tmp_path, seed):
         "--restore", tmp_path / "backup", survivor.data_dir, name="new", node_count=2
     )
     new.run_command("keys", "confirm", "--all")
-    # A replacement is an upload and a deletion, and the inputs can have only the upload.
     restored_versions, old_values = model.list_versions(new.nodes[1]), model.get_values()
-    assert dict(restored_versions).keys() == old_values.keys()
-    for key, count in collections.Counter(key for key, _ in restored_versions).items():
-        assert count <= (2 if key[0] == "synced" else 1), restored_versions
-    for key, value in restored_versions:
-        assert value in model.histories[key][backup_indices[key] :], key
+    check_restored_versions(model, restored_versions, backup_indices)
 
     # Two clusters' replacements of one file are two files.
     forked_keys = [

@@ -55,5 +55,5 @@ Wrong answers of Granite 3.3 2B, greedy, for 72 model-written prompts in nine la
 **Regression, found by the tester of that fix.** The 2B wrote the string "123456789" for "CPF 123.456.789-09", whose value was stated. A number with several points now needs decimals or a currency, and one that is joined to other characters is left out.
 A schema with a string also says "Copy the text of strings unchanged." Of 16 quotations beside a number, 4 kept the amount's spelling with the short sentence alone, 8 with the values, and 12 with both sentences. The amount in millions is now wrong in both its schemas: 3 of 144.
 
-That tester also got 48050 for "$480.50" beside "EP 1.234.567" or "80,50 €", which 0.3.0 answers right: either added the short sentence. It now needs an amount with point groups.
+That tester also got 48050 for "$480.50" beside "EP 1.234.567" or "80,50 €", which 0.3.0 answers right: either added the short sentence. It now needs an amount with point groups. "€4.125" is one only beside a decimal comma, because it turned "€80.50" into 8050 too.
 "hat", "façade" and "José" no longer show a language, and "CHF" shows a decimal point.

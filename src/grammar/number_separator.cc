@@ -242,11 +242,13 @@ std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text) {
 }
 
 bool HasPointGroupedAmount(std::string_view text) {
-  return !ListPointGroupedNumbers(text).empty() ||
-         std::ranges::any_of(ListNumbers(text), [&](std::string_view number) {
-           return HasPointGroups(number) && IsEuroAmount(text, number) &&
-                  !IsInDelimitedRow(text, number);
-         });
+  bool has_point = false, has_decimal_comma = false;
+  for (const std::string_view number : ListNumbers(text)) {
+    if (!IsEuroAmount(text, number) || IsInDelimitedRow(text, number)) continue;
+    has_point |= HasPointGroups(number);
+    has_decimal_comma |= number.size() > 3 && number[number.size() - 3] == ',';
+  }
+  return (has_point && has_decimal_comma) || !ListPointGroupedNumbers(text).empty();
 }
 
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,

@@ -25,7 +25,7 @@ bool UsesPointGroups(std::string_view prompt);
 // as for 1.975,50, or their sentence is in a language with a decimal comma, as for "1.250 m²".
 std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text);
 
-// Returns whether `text` has such a number, or an amount such as "1.250 €" in any language.
+// Returns whether `text` has such a number, or amounts such as both "1.250 €" and "80,50 €".
 bool HasPointGroupedAmount(std::string_view text);
 
 // A response ends with `digits`, and its grammar has rejected `token`. Returns whether a further

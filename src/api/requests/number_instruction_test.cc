@@ -69,7 +69,8 @@ TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
 // The instruction can make a model write 48050.
 TEST(NumberInstructionTest, IsOmittedWithoutAnAmountWithPointGroups) {
   const ChatOptions options{.format_instruction = R"(Schema: {"type":"number"})"};
-  for (const char* content : {"Patent EP 1.234.567 costs $480.50", "$480.50 or 80,50 €"}) {
+  for (const char* content :
+       {"Patent EP 1.234.567 costs $480.50", "$480.50 or 80,50 €", "€4.125 and €80.50"}) {
     const ChatMessage message{.role = "user", .content = content};
     EXPECT_EQ(AddNumberInstruction(options, {&message, 1}).format_instruction,
               options.format_instruction);

@@ -68,12 +68,7 @@ class ReviewRun {
   RouteResult RunSteps() {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead cluster, co_await context_.ReadStatus());
     const size_t node_count = std::max<size_t>(json::parse(cluster.json).at("nodes").size(), 1);
-    const size_t step_bytes = kStepBytesPerTextByte * CountMaxStepTextBytes(review_);
-    max_open_step_count_ = std::clamp<size_t>(kMaxOpenStepBytes / step_bytes, 1, kMaxOpenStepCount);
-    SEQSPLIT_ASSIGN_OR_CO_RETURN(
-        const RequestMemory::Reservation memory,
-        RequestMemory::GetProcessMemory().TryReserveBytes(
-            static_cast<int64_t>(max_open_step_count_ * step_bytes), kStepHeadroomBytes));
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RequestMemory::Reservation memory, ReserveStepMemory());
     const size_t step_count = std::min(kOpenStepCountPerNode * node_count, max_open_step_count_);
     open_document_count_ =
         std::clamp<size_t>(step_count / std::max<size_t>(review_.columns.size(), 1), 1,
@@ -98,6 +93,17 @@ class ReviewRun {
   }
 
  private:
+  // Sets `max_open_step_count_` to as many steps as the free memory holds. Fails if that is none.
+  Result<RequestMemory::Reservation> ReserveStepMemory() {
+    const size_t step_bytes = kStepBytesPerTextByte * CountMaxStepTextBytes(review_);
+    max_open_step_count_ = std::clamp<size_t>(kMaxOpenStepBytes / step_bytes, 1, kMaxOpenStepCount);
+    for (;; max_open_step_count_ /= 2) {
+      auto memory = RequestMemory::GetProcessMemory().TryReserveBytes(
+          static_cast<int64_t>(max_open_step_count_ * step_bytes), kStepHeadroomBytes);
+      if (memory || max_open_step_count_ == 1) return memory;
+    }
+  }
+
   void RecordFailure(const ApiError& error) {
     if (status_) status_ = std::unexpected(error);
   }

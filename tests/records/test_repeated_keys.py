@@ -1,5 +1,6 @@
 """A repeated Idempotency-Key gets its first response, or 503, whatever was lost since."""
 
+import functools
 import json
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from api_support import CHAT_PATH, build_chat_body, read_events
 from local_cluster import wait_until
 from store_support import has_copy
 
-KEY_HEADERS = {"Idempotency-Key": "key"}
+KEYS = [f"key{index}" for index in range(6)]
 
 
 def get_storage_status(node):
@@ -17,9 +18,9 @@ def get_storage_status(node):
         return json.load(response).get("storage", {})
 
 
-def post_chat(node):
+def post_chat(node, key):
     """Returns the ID of the key's response, or None after a 503."""
-    with node.open_url(CHAT_PATH, build_chat_body(), headers=KEY_HEADERS) as response:
+    with node.open_url(CHAT_PATH, build_chat_body(), headers={"Idempotency-Key": key}) as response:
         assert response.status in (200, 503), response.read()
         return json.load(response).get("id")
 
@@ -30,9 +31,12 @@ def test_key_gets_no_second_response_after_the_loss_of_a_disk(start_cluster):
     wait_until(lambda: all(get_storage_status(node).get("is_restored") for node in cluster.nodes))
     for node in absent_nodes:
         node.stop()
-    first_id = wait_until(lambda: post_chat(voters[0]))
+    response_ids = {key: wait_until(functools.partial(post_chat, voters[0], key)) for key in KEYS}
     for node in voters:
         node.stop()
+    # A slow replica gets a substitute, so some responses can be on all four voters.
+    key = min(KEYS, key=lambda key: all(has_copy(node, response_ids[key]) for node in voters))
+    first_id = response_ids[key]
     # A node without a copy does not send its vote to the emptied one.
     voters.sort(key=lambda node: has_copy(node, first_id))
     witness, emptied_node = voters[:2]
@@ -45,7 +49,7 @@ def test_key_gets_no_second_response_after_the_loss_of_a_disk(start_cluster):
     witness.stop()
     founder = absent_nodes[0]
     wait_until(lambda: not founder.get_members().get(witness.id, {}).get("is_reachable", True))
-    second_id = post_chat(founder)
+    second_id = post_chat(founder, key)
     assert second_id in (None, first_id)
 
 

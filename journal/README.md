@@ -5,6 +5,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 ## Results and checks of releases
 
+- [Where a first token's time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [The runs behind the published figures](published-figures.md)
 - [Figures of release 0.1.0](figures-of-0.1.0.md)

@@ -12,9 +12,8 @@ namespace {
 constexpr int kMaxPromptTokenCount = 4 * kBlockTokenCount;
 
 Plan BuildOneSlicePlan(const Plan& plan, int token_count) {
-  Plan result{.model_hash = plan.model_hash,
-              .slices = {{0, token_count}},
-              .compression = plan.compression};
+  Plan result{
+      .model_hash = plan.model_hash, .slices = {{0, token_count}}, .compression = plan.compression};
   if (!plan.seven_bit_ranges.empty() && token_count > kBlockTokenCount)
     result.seven_bit_ranges = {GetSevenBitBounds(token_count)};
   return result;

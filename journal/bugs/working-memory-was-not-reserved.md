@@ -11,7 +11,7 @@ and 3,060 for six reads of a text with a million pages. A review also grew witho
 |---|---|---|
 | Any reply over 128 KiB to a user's route | The router, until it is sent | Its size. A request that can have had an effect is counted, and never refused |
 | A review's definition | `ReviewStore::ReadDefinition`, before the read | Five times its file, and its size once during a run |
-| A run's open steps | The run, once | Four times its longest text for each step. It opens only as many as fit 32 MiB |
+| A run's open steps | The run, once | Four times its longest text for each step. It opens only as many as it has cells, and as fit 32 MiB and the free memory |
 | A Word file | `FormatDocx` | A bound from its paragraphs, runs, lines and empty cells |
 | A comparison; a check | Their routes | 112; 184 bytes for each byte of text |
 
@@ -26,7 +26,9 @@ For `check` they took 66 and 180. The redline of 200,000 headings took another 2
 - Waiting for a reply's permit. The reply exists by then, so the wait itself would exceed the bound.
 - A limit on a file's pages. The manual promises 2 MiB of text.
 
+**Errors of the first version.** It always reserved as many steps as fit 32 MiB. In the full test run, the fourth of four large tables got 503, and the tester of this fix saw 8 to 12 of 16 tables of one cell refused.
+
 **Cost.** A comparison of two texts of 2 MiB reserves 450 MiB, more than twice what real ones use, so a node with a budget under about 700 MB refuses it as busy. A table with a document of over 150 kB has fewer than 56 open steps.
 A text of very many pages that 0.3.0 stored still has its ranges, up to 45 MB, which a read fetches without a reservation.
 
-**Tests.** `tests/api/test_working_memory.py`. Nine of its ten tests failed before the fix; the tenth shows that the largest inputs still succeed.
+**Tests.** `tests/api/test_working_memory.py`. Nine of its tests failed before the fix. The others show that the largest inputs and 16 tables still succeed.

@@ -168,3 +168,14 @@ def test_only_a_download_without_progress_is_cut_after_30_s(user):
         assert received + response.read() == content
         with pytest.raises((ConnectionError, http.client.IncompleteRead)):
             stalled_response.read()
+
+
+def test_sixteen_tables_of_one_cell_start(start_cluster):
+    flags = ("--memory-budget-mb", 1024, "--encoder", "random:tiny")
+    cluster = start_cluster(*flags, node_count=2, model="random:tiny,positions=200000")
+    with contextlib.ExitStack() as stack:
+        for index, user in enumerate(4 * [LibraryUser(cluster, name) for name in "ABCD"]):
+            documents = [{"name": "a", "text": f"{index} {build_text(150_000)}"}]
+            body = {"documents": documents, "columns": COLUMNS}
+            path = f"/v1/reviews/{user.request_json('POST', '/v1/reviews', body)['id']}/run"
+            assert stack.enter_context(user.open_url("POST", path, {"stream": True})).status == 200

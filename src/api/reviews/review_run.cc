@@ -96,7 +96,10 @@ class ReviewRun {
   // Sets `max_open_step_count_` to as many steps as the free memory holds. Fails if that is none.
   Result<RequestMemory::Reservation> ReserveStepMemory() {
     const size_t step_bytes = kStepBytesPerTextByte * CountMaxStepTextBytes(review_);
-    max_open_step_count_ = std::clamp<size_t>(kMaxOpenStepBytes / step_bytes, 1, kMaxOpenStepCount);
+    const size_t step_count =
+        review_.documents.size() * review_.columns.size() + review_.sections.size();
+    max_open_step_count_ = std::clamp<size_t>(std::min(kMaxOpenStepBytes / step_bytes, step_count),
+                                              1, kMaxOpenStepCount);
     for (;; max_open_step_count_ /= 2) {
       auto memory = RequestMemory::GetProcessMemory().TryReserveBytes(
           static_cast<int64_t>(max_open_step_count_ * step_bytes), kStepHeadroomBytes);

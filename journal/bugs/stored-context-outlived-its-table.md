@@ -8,4 +8,4 @@
 
 **Rejected.** Hashing the measurements into the key: each round of a cluster's own calibration, and the upgrade, would erase every stored context.
 
-**Test.** `SpanFilesTest.ErasesAStoredContextWhosePlanTheTableDoesNotPermit`.
+**Tests.** `SpanFilesTest.ErasesAStoredContextWhosePlanTheTableDoesNotPermit` and `test_stored_context_is_replaced_after_its_step_falls_below_the_floor`.

@@ -1,6 +1,7 @@
 """Idle nodes compute the contexts of filed documents, and keep them on disk."""
 
 import dataclasses
+import json
 import signal
 import time
 import uuid
@@ -11,6 +12,7 @@ import torch
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY
 from library_support import LibraryUser, build_file_question
 from local_cluster import LocalCluster, wait_until
+from models.test_coarse_summaries import has_measured_links, write_table
 from tiny_checkpoints import build_model, build_tokenizer
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:1500]
@@ -133,3 +135,28 @@ def test_newest_documents_displace_older_ones_within_the_disk_limit(cluster, ana
 
     wait_until(upload_until_displaced, 120)
     wait_until(lambda: 0 < count_contexts(cluster) < count_contexts(cluster, "document_count"))
+
+
+def test_stored_context_is_replaced_after_its_step_falls_below_the_floor(start_cluster, tmp_path):
+    model = "random:tiny,layers=6,hidden=256,feed_forward=8192,positions=16384"
+    table_path = write_table(tmp_path / "table.json", model)
+    flags = ("--calibration-file", table_path, "--context-disk-mb", 200, "--encoder", "random:tiny")
+    cluster = start_cluster(*flags, model=model, deadline_ms=600_000)
+    wait_until(lambda: all(map(has_measured_links, cluster.nodes)), 120)
+    user = LibraryUser(cluster, "Ana")
+    file_id = user.upload_file(
+        user.create_matter(), (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:4000].encode()
+    )["id"]
+    wait_until(lambda: count_contexts(cluster), 300)
+    paths = list_span_files(cluster.nodes)
+    reply = user.request_json("POST", CHAT_PATH, build_file_question(file_id))
+    plan = user.request_json("GET", f"/v1/records/{reply['id']}")["plan"]
+    table = json.loads(table_path.read_text())
+    for measurement in table["ladder"][0]["measurements"]:
+        measurement.update(accuracy=0.91, accuracy_lower_bound=0.9, accuracy_upper_bound=0.92)
+    cluster.nodes[0].request_json("/v1/admin/settings", {"calibration": table})
+    # The planner can also store a lossless context, which stays valid.
+    if plan["compression"].get("coarse_heads"):
+        wait_until(lambda: not paths & list_span_files(cluster.nodes), 60)
+        wait_until(lambda: list_span_files(cluster.nodes) and count_contexts(cluster), 300)
+    wait_until(lambda: user.count_cached_tokens(file_id, "Who pays?"))

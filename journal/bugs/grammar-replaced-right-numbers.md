@@ -57,3 +57,12 @@ A schema with a string also says "Copy the text of strings unchanged." Of 16 quo
 
 That tester also got 48050 for "$480.50" beside "EP 1.234.567" or "80,50 €", which 0.3.0 answers right: either added the short sentence. It now needs an amount with point groups. "€4.125" is one only beside a decimal comma, because it turned "€80.50" into 8050 too.
 "hat", "façade" and "José" no longer show a language, and "CHF" shows a decimal point.
+
+**Still open, found by that tester with the 2B.** These are costs of the instruction; 0.3.0 answers the last three right. `tests/known_bugs/test_known_numbers.py` has them.
+
+| Text | Answer | Why |
+|---|---|---|
+| "Miete: 1.250 €" | 1.25 | It has no sentence and no decimal comma. Counting every such amount turned "€4.125" into 4125 |
+| An index "104.125" beside "1.975,50 €" | 104125 | The short sentence applies to every number. Without it, 12 answers were wrong instead of 2 |
+| "Lei 8.245", as a string | "8245" | A statute's number has the form of an amount |
+| Mexican "17.125 pesos por dólar" | 17125 | In Spain, that is its value |

@@ -33,7 +33,7 @@ Most of the others are grids whose cells have several typed lines, which read as
 
 **Cost.** Thirteen tables that were right before now read as in 0.3.0. A correct table with labels below a heading has the warning.
 
-**A wrong test.** The expected failure for a single label required the heading before the label. 0.3.0 fails it too, with `| Rent | Per month $700 |`. Its replacement requires the amount on the label's line, for three headings.
+**Still open.** A heading can share its label's cell, as in `| Rent | Per month $700 |`, which 0.3.0 gives too. A new test requires only the amount on the label's line. Its reviewer found that weaker than the expected failure, which requires the heading before the label, so both stay.
 
 **Tests.** `test_centered_label_of_another_row_separates_no_label_from_its_amount` and its neighbours in `tests/documents/test_documents_pdf_rows.py`.
 

@@ -215,3 +215,14 @@ def test_text_of_five_percent_opacity_is_read():
 def test_html_cell_that_only_its_fill_marks_is_shaded():
     text = convert(build_page("", "<table><tr><td>Roof<td bgcolor=gray><td></table>"))["text"]
     check_known_issue("[shaded]" in text, text)
+
+
+@mark_known_issue("a label below a heading has the drawing of one at the bottom of its row")
+def test_single_label_of_a_pdf_stays_below_its_column_heading():
+    def paint(canvas):
+        cells = [(72, 700, "Term"), (170, 700, "24 months"), (72, 656, "Rent")]
+        for x, y, text in [*cells, (170, 670, "Per month"), (170, 656, "$700")]:
+            canvas.drawString(x, y, text)
+
+    text = convert(draw_pdf(paint))["text"]
+    check_known_issue(text.index("Per month") < text.index("Rent"), text)

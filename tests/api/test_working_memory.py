@@ -129,7 +129,7 @@ def test_unread_documents_of_a_review_stay_within_the_memory_bound(user):
 
 
 def test_running_tables_stay_within_the_memory_bound(user):
-    documents = [{"name": name, "text": name + build_text(2_000_000)} for name in "ab"]
+    documents = [{"name": name, "text": name + build_text(2_000_000)} for name in "abc"]
     columns = [{"question": f"Clause {index}?"} for index in range(14)]
     body = {"documents": documents, "columns": columns}
     review_ids = [user.request_json("POST", "/v1/reviews", body)["id"] for _ in range(4)]
@@ -139,7 +139,7 @@ def test_running_tables_stay_within_the_memory_bound(user):
             for id_ in review_ids
         ]
         assert [response.status for response in responses] == [200] * 4
-        time.sleep(10)  # The steps open at once, and each takes seconds.
+        time.sleep(20)  # The steps open at once, and each takes seconds.
 
 
 def test_warnings_count_towards_the_text_limit_of_a_review(user):

@@ -35,7 +35,9 @@ def test_key_gets_no_second_response_after_the_loss_of_a_disk(start_cluster):
     for node in voters:
         node.stop()
     # A slow replica gets a substitute, so some responses can be on all four voters.
-    key = min(reversed(KEYS), key=lambda key: all(has_copy(node, response_ids[key]) for node in voters))
+    key = min(
+        reversed(KEYS), key=lambda key: all(has_copy(node, response_ids[key]) for node in voters)
+    )
     first_id = response_ids[key]
     # A node without a copy does not send its vote to the emptied one.
     voters.sort(key=lambda node: has_copy(node, first_id))

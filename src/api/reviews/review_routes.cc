@@ -189,12 +189,13 @@ ApiStatus PlanSections(const RequestContext& context, int context_token_limit, R
 
 // Returns the size of the text and the warnings that requests have given `review`.
 size_t CountTextBytes(const Review& review) {
+  constexpr size_t kWarningOverheadBytes = 32;  // So that empty ones count too.
   size_t text_byte_count = 0;
   for (const ReviewDocument& document : review.documents) {
     text_byte_count += document.text.size();
     if (!document.file_id.empty()) continue;
     for (const std::string& warning : document.warnings)
-      text_byte_count += sizeof(warning) + warning.size();
+      text_byte_count += kWarningOverheadBytes + warning.size();
   }
   return text_byte_count;
 }

@@ -28,6 +28,7 @@ For `check` they took 66 and 180. The redline of 200,000 headings took another 2
 
 **Errors of the first version.** It always reserved as many steps as fit 32 MiB. In the full test run, the fourth of four large tables got 503, and the tester of this fix saw 8 to 12 of 16 tables of one cell refused.
 Opening fewer steps left that 503 in 3 of 8 repeats. By the code, another run's step then held the 96 MiB of a schema's compilation, so a run now waits up to 30 s for its memory.
+A wait for the steps' memory alone still failed once in 22 runs, so it covers the read of the definition too.
 
 **Cost.** A comparison of two texts of 2 MiB reserves 450 MiB, more than twice what real ones use, so a node with a budget under about 700 MB refuses it as busy. A table with a document of over 150 kB has fewer than 56 open steps.
 A text of very many pages that 0.3.0 stored still has its ranges, up to 45 MB, which a read fetches without a reservation.

@@ -274,6 +274,17 @@ ApiResult<HttpResponse> RetrieveReview(RequestContext& context, Library& /*libra
   return BuildReviewResponse(context, review);
 }
 
+RouteResult ReadAndRunReview(RequestContext& context, bool is_streamed) {
+  const ReviewStore store = OpenStore(context);
+  const auto read_review = [&](Library&) { return ReadReview(context); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(Review review, co_await RunOnLibrary(context, read_review));
+  // A run lasts long, and keeps only one copy.
+  review.memory = RequestMemory::GetProcessMemory().ReserveBytes(CountTextBytes(review));
+  const auto read_results = [&](Library&) { return ReadCurrentResults(store, review); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(ReviewResults results, co_await RunOnLibrary(context, read_results));
+  co_return co_await RunReview(context, store, review, std::move(results), is_streamed);
+}
+
 // `run_quota` is a copy, so that it outlives the permit.
 RouteResult StartRun(std::shared_ptr<SharedQuota> run_quota, RequestContext& context) {
   if (context.body.empty()) context.body = "{}";
@@ -283,14 +294,16 @@ RouteResult StartRun(std::shared_ptr<SharedQuota> run_quota, RequestContext& con
   if (const ApiStatus status = fields.Finish(); !status) co_return std::unexpected(status.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const SharedQuota::Permit permit,
                                co_await run_quota->AcquirePermit(context.principal.id, 1));
-  const ReviewStore store = OpenStore(context);
-  const auto read_review = [&](Library&) { return ReadReview(context); };
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(Review review, co_await RunOnLibrary(context, read_review));
-  // A run lasts long, and keeps only one copy.
-  review.memory = RequestMemory::GetProcessMemory().ReserveBytes(CountTextBytes(review));
-  const auto read_results = [&](Library&) { return ReadCurrentResults(store, review); };
-  SEQSPLIT_ASSIGN_OR_CO_RETURN(ReviewResults results, co_await RunOnLibrary(context, read_results));
-  co_return co_await RunReview(context, store, review, std::move(results), is_streamed);
+  // Other runs' steps take more than their share of memory while they compile their schemas.
+  constexpr std::chrono::seconds kMemoryTimeout(30);
+  constexpr std::chrono::milliseconds kRetryInterval(250);
+  while (true) {
+    ApiResult<HttpResponse> response = co_await ReadAndRunReview(context, is_streamed);
+    if (response || response.error().code != "busy" || context.access->HasStartedChange() ||
+        std::chrono::steady_clock::now() > context.last_byte_time + kMemoryTimeout)
+      co_return response;
+    co_await WaitForDelay(kRetryInterval);
+  }
 }
 
 ApiResult<HttpResponse> RetrieveDocument(RequestContext& context, Library& /*library*/) {

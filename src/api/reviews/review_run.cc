@@ -29,8 +29,6 @@ constexpr size_t kStepBytesPerTextByte = 4;
 constexpr size_t kMaxOpenStepBytes = size_t{32} << 20;  // Of one run.
 // A run holds its memory while its steps reserve their bodies and schemas, so it leaves them some.
 constexpr int64_t kStepHeadroomBytes = int64_t{48} << 20;
-// Other runs' steps take more than their share while they compile their schemas.
-constexpr std::chrono::seconds kMemoryTimeout(30);
 constexpr int kMaxUnavailableRetryCount = 30;
 constexpr int kMaxErasedStepRetryCount = 8;
 constexpr std::chrono::seconds kCheckpointInterval(5);
@@ -70,12 +68,7 @@ class ReviewRun {
   RouteResult RunSteps() {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const StatusRead cluster, co_await context_.ReadStatus());
     const size_t node_count = std::max<size_t>(json::parse(cluster.json).at("nodes").size(), 1);
-    Result<RequestMemory::Reservation> memory = ReserveStepMemory();
-    for (const auto end_time = Clock::now() + kMemoryTimeout; !memory && Clock::now() < end_time;) {
-      co_await WaitForDelay(kEventInterval);
-      memory = ReserveStepMemory();
-    }
-    if (!memory) co_return std::unexpected(memory.error());
+    SEQSPLIT_ASSIGN_OR_CO_RETURN(const RequestMemory::Reservation memory, ReserveStepMemory());
     const size_t step_count = std::min(kOpenStepCountPerNode * node_count, max_open_step_count_);
     open_document_count_ =
         std::clamp<size_t>(step_count / std::max<size_t>(review_.columns.size(), 1), 1,

@@ -49,6 +49,7 @@ An issue without a row here was not attempted for lack of time.
 | Clones with one serial number in `sync` | The test needs such a device |
 | A session from a clock that was up to a day ahead | That tolerance is by design ([session-of-a-clock-that-was-ahead.md](session-of-a-clock-that-was-ahead.md)) |
 | A bulk deletion after hung disks and a wrong clock; a lock after a quick restart; a turn's deletion after 100 others on Wi-Fi | Derived from the code, and not reproduced |
+| 32 deletions of turns at once | It depends on the machine's speed |
 | Word lists with restarts | The right reading is unknown |
 | The issues under "Tests" | They concern the tests themselves |
 

@@ -52,9 +52,8 @@ ssize_t WriteFiltered(void* cookie, const char* bytes, size_t byte_count) {
   return is_written ? static_cast<ssize_t>(byte_count) : 0;
 }
 
-// The cookie is never freed, because the last flush follows the destructors of static objects.
-FILE* OpenFilteredStream(FILE* destination, int buffer_mode) {
-  FILE* stream = fopencookie(new FilteredStream{destination}, "w", {.write = WriteFiltered});
+FILE* OpenFilteredStream(FilteredStream& cookie, int buffer_mode) {
+  FILE* stream = fopencookie(&cookie, "w", {.write = WriteFiltered});
   std::setvbuf(stream, nullptr, buffer_mode, BUFSIZ);
   return stream;
 }
@@ -62,8 +61,11 @@ FILE* OpenFilteredStream(FILE* destination, int buffer_mode) {
 }  // namespace
 
 void InstallOutputFilters() {
-  stdout = OpenFilteredStream(stdout, isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);
-  stderr = OpenFilteredStream(stderr, _IONBF);
+  // They are never destroyed, because the last flush follows the destructors of static objects.
+  static FilteredStream& output = *new FilteredStream{stdout};
+  static FilteredStream& errors = *new FilteredStream{stderr};
+  stdout = OpenFilteredStream(output, isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);
+  stderr = OpenFilteredStream(errors, _IONBF);
 }
 
 }  // namespace seqsplit

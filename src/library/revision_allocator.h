@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/timed_mutex.h"
 #include "library/cluster_client.h"
 
 namespace seqsplit {
@@ -46,7 +45,7 @@ class RevisionAllocator {
 
   ClusterClient& client_;
   const std::string node_id_;
-  std::timed_mutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
+  TimedMutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
 };
 
 }  // namespace seqsplit

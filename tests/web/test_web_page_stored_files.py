@@ -1,6 +1,7 @@
 """The page keeps a stored file's encoding, and shows its path."""
 
 import pytest
+from library_support import LibraryUser
 from local_cluster import wait_until
 from sync_support import SyncedDirectory
 
@@ -39,3 +40,35 @@ def test_compare_and_ask_name_files_by_their_paths(cluster, page, tmp_path, acti
     page.find(".files th input").click()
     page.find(f".{action}-files").click()
     wait_until(lambda: sorted(page.get_texts("main:not([hidden]) .document-name")) == paths)
+
+
+def test_failed_upload_in_another_encoding_keeps_the_stored_file(cluster, page, tmp_path):
+    reject_upload_script = """
+    const innerFetch = window.fetch;
+    window.fetch = async (url, options) => {
+      if (!(options?.body instanceof FormData)) return innerFetch(url, options);
+      window.fetch = innerFetch;
+      return Response.json({ error: { code: "internal", message: "Failed." } }, { status: 500 });
+    };
+    """
+    (tmp_path / "a.txt").write_bytes("Café rent".encode("windows-1252"))
+    user = LibraryUser(cluster, "Ana")
+    matter_id = user.create_matter()
+    page.sign_in(f"{user.node.url}/#matter/{matter_id}", user.api_key)
+    file_input = page.find(".upload-zone").find_element("css selector", "[multiple]")
+    file_input.send_keys(str(tmp_path / "a.txt"))
+    button = page.find(".upload-reports button")
+    (file_id,) = user.list_file_ids(matter_id)
+    files_path = f"/v1/vector_stores/{matter_id}/files"
+    attributes = {"path": "a.txt", "party": "Acme"}
+    user.request_json("POST", f"{files_path}/{file_id}", {"attributes": attributes})
+    page.browser.execute_script(reject_upload_script)
+    button.click()
+    page.wait_for_text(".upload-reports .error", "Not saved")
+    assert list(user.list_file_ids(matter_id)) == [file_id]
+
+    page.find(".uploads .resume").click()
+    wait_until(lambda: page.get_texts(".uploads [role=status]") == ["1 of 1 file saved"])
+    wait_until(lambda: page.get_texts(".file-name, .file-error") == ["a.txt"])
+    [file] = user.request_json("GET", files_path)["data"]
+    assert (file["status"], file["attributes"]) == ("completed", attributes)

@@ -3,7 +3,7 @@
 import { MAX_FILE_BYTES } from "./attachments.js";
 import { createButton, createElement, createLink, createNotice, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { deleteFile, formatFilePath, formatMatterHash, formatMatterPath, getMatterName } from "./matter_api.js";
+import { formatFilePath, formatMatterHash, formatMatterPath, getMatterName } from "./matter_api.js";
 
 // A node converts two uploads at a time, and the browser needs its other connections for the page.
 const MAX_ACTIVE_UPLOAD_COUNT = 2;
@@ -107,14 +107,10 @@ class UploadQueue extends EventTarget {
 
   async #uploadFile(source) {
     const form = await buildForm(source);
-    // The upload would otherwise return the copy that was not read.
-    if (source.replacedId) {
-      await deleteFile(this.client, this.matter.id, source.replacedId);
-      this.#announceChange(source.replacedId, null);
-    }
-    // Any named encoding replaces that of an equal stored file.
+    // With any named encoding, the node replaces an equal stored file once it has stored the new one.
     const path = formatMatterPath(this.matter.id, "files") + (source.encoding ? `?encoding=${source.encoding}` : "");
     const file = await this.client.requestJson("POST", path, form);
+    if (source.replacedId) this.#announceChange(source.replacedId, null);
     this.#announceChange(file.id, file);
     if (file.status === "failed") this.#reportUnreadFile(source, file);
     else await this.#reportWarnings(source, file);

@@ -57,6 +57,18 @@ def test_a_readme_lists_every_page():
     assert set(MARKDOWN_PATHS) - readme_paths - listed_paths == set()
 
 
+def test_every_source_file_that_the_manual_names_exists():
+    path_pattern = rf"(?<![\w/.-])(?:{'|'.join(SOURCE_DIRECTORIES)})/[\w./*-]*[\w*]"
+    broken_references = [
+        f"{path.relative_to(ROOT)} names {pattern}"
+        for path in MARKDOWN_PATHS
+        if not path.is_relative_to(ROOT / "journal")
+        for pattern in re.findall(path_pattern, path.read_text(encoding="utf-8"))
+        if not any(ROOT.glob(pattern))
+    ]
+    assert broken_references == []
+
+
 def test_every_page_that_a_source_file_names_exists():
     broken_references = [
         f"{path.relative_to(ROOT)} names {page.decode()}"

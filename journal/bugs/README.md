@@ -552,3 +552,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Replies, exports, comparisons and tables took a node past its memory bound](working-memory-was-not-reserved.md)
 - [Copies of all nodes enabled a revoked initial key](copies-enabled-a-revoked-initial-key.md)
 - ["Read as windows-1252" deleted the file before its new upload](second-encoding-deleted-the-file.md)
+- [Both sanitizer runs failed on code that they could not see](sanitizers-reported-their-own-blind-spots.md)

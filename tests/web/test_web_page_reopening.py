@@ -1,6 +1,7 @@
 """A stored conversation opens again after an outage, and after its person has left a matter."""
 
 import signal
+import time
 
 from library_support import LibraryUser
 from local_cluster import wait_until
@@ -9,6 +10,8 @@ from web.test_web_page_history import (
     FAST_CLOCK_SCRIPT,
     HOLD_REQUESTS_SCRIPT,
     ask_and_wait,
+    create_turn,
+    list_holders,
     wait_until_idle,
 )
 
@@ -44,6 +47,30 @@ def test_conversation_opens_after_an_outage(start_cluster, page):
 
 def test_conversation_opens_without_an_outage(start_cluster, page):
     assert open_twice(start_cluster, page, has_outage=False) == ["Rent?"]
+
+
+def test_conversation_opens_with_a_last_turn_whose_holders_stall(start_cluster, page):
+    cluster = start_cluster(node_count=7)
+    founder, questions, response = cluster.nodes[0], [], None
+    for node in [founder, *cluster.nodes[1:] * 20]:
+        metadata = {"conversation": "a1", "turn_index": str(len(questions))}
+        questions.append(f"Question {len(questions)}?")
+        response = create_turn(node, cluster.api_key, questions[-1], response, **metadata)
+        holders = list_holders(cluster, response["id"])
+        if founder not in holders and len(holders) == 3:
+            break
+    assert founder not in holders
+    page.sign_in(founder.url, cluster.api_key)
+    page.find("#conversations a")
+    for node in holders:
+        node.send_signal(signal.SIGSTOP)
+    page.browser.execute_script("document.querySelector('#conversations a').click()")
+    time.sleep(1.5)
+    for node in holders:
+        node.send_signal(signal.SIGCONT)
+    page.find(".turn")
+    wait_until_idle(page)
+    assert page.get_texts(".question") == questions
 
 
 def test_page_does_not_call_a_former_members_conversation_deleted(cluster, page):

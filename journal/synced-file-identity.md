@@ -20,17 +20,17 @@ A file that is dropped on the page after its sync still follows its directory. K
 
 1. **The volume** of the file's own subdirectory: the computer, the file system's UUID, and the drive's serial number, the loop device's image or the share's address. The last three separate clones and NFS exports.
 2. **The anchor**: the inode number and birth time of the nearest mount point, link target or root. Another directory of the same drive differs in it. So does a restored copy, which is why `--prune` overrides it.
-3. **The medium**: the serial numbers below the volume, or the inode of its image. Without either, it is the current attachment or FUSE mount ([why](bugs/sync-of-a-clone-or-fuse-mount.md)).
+3. **The medium**: the serial numbers below the volume, or the inode of its image. Without either, or for a removable medium, it is the current attachment or FUSE mount ([why](bugs/sync-of-a-clone-or-fuse-mount.md)).
 4. **A remaining file** of the same run of syncs, as in 0.3.0.
 
 A majority of common files in place of the anchor was rejected, since two copies of one directory pass it. Whatever fails a check is kept and named.
 
 ## Costs and limits
 
-- The first run after the upgrade updates each file once, without an upload. A file on a submount or on a file system without an ID that changed before that run is kept and named.
+- The first run after the upgrade updates each file once, without an upload. A file on a submount, on a file system without an ID or on a drive other than the system's that changed before that run is kept and named.
 - After a move to another drive or computer, versions that were synced before it must be deleted in the matter. A takeover would delete files that the first drive still has.
 - A rename rebuilds the file's search shard and its stored context.
-- Two clones cannot be told apart if they have one serial number, as cards in a USB reader do.
+- A clone that is written over its original cannot be told from it ([why](bugs/clones-with-one-identifier.md)).
 - An attribute update through a 0.3.0 node drops a file's sources. The sync then names the file once it differs.
 
 `tests/library/test_sync_histories.py` checks random histories. 15 seeds of 70 steps passed; CI runs 3.

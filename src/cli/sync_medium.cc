@@ -38,8 +38,10 @@ std::string IdentifyAttachment(const fs::path& sysfs_path) {
                      IdentifyInode(sysfs_path, "sysfs"), ReadFirstLine(sysfs_path / "diskseq"));
 }
 
-// Returns an empty string for a drive that has none.
+// Returns an empty string for a medium that has none.
 std::string ReadSerialNumber(const fs::path& sysfs_path) {
+  // The serial number of a card reader is the same for every card.
+  if (ReadFirstLine(sysfs_path / "removable") == "1") return "";
   // ID_SERIAL, in contrast, is only the model's name for such a drive.
   std::ifstream properties("/run/udev/data/b" + ReadFirstLine(sysfs_path / "dev"));
   for (std::string line; std::getline(properties, line);) {
@@ -76,6 +78,19 @@ std::string IdentifyFuseMount(const Mount& mount) {
   return id.empty() ? IdentifyAttachment(FindSysfsEntry("/sys/class/bdi", mount)) : id;
 }
 
+// Distinguishes the partitions and logical volumes of one drive, such as an LVM snapshot.
+std::string IdentifyPartition(const fs::path& sysfs_path) {
+  std::set<std::string> ids = {ReadFirstLine(sysfs_path / "partition")};
+  // The UUID of an encrypted volume contains the name under which it was opened.
+  if (std::string uuid = ReadFirstLine(sysfs_path / "dm/uuid"); uuid.starts_with("LVM-"))
+    return uuid;
+  std::error_code error;
+  for (fs::directory_iterator entry(sysfs_path / "slaves", error), end; entry != end;
+       entry.increment(error))
+    ids.insert(IdentifyPartition(entry->path()));
+  return fmt::format("{}", fmt::join(ids, ""));
+}
+
 }  // namespace
 
 std::string IdentifyInode(const fs::path& path, const std::string& file_system_type) {
@@ -89,11 +104,17 @@ std::string IdentifyInode(const fs::path& path, const std::string& file_system_t
                      status.stx_btime.tv_nsec);
 }
 
-std::string IdentifyMedium(const Mount& mount, const Mount& root_mount) {
-  if (mount.type == "fuse" || mount.type.starts_with("fuse.")) return IdentifyFuseMount(mount);
-  if (!mount.source.starts_with("/dev/")) return "";
-  const std::string id = IdentifyDrive(FindSysfsEntry("/sys/dev/block", mount));
-  return id == IdentifyDrive(FindSysfsEntry("/sys/dev/block", root_mount)) ? "" : id;
+Medium IdentifyMedium(const Mount& mount, const Mount& root_mount) {
+  if (mount.type == "fuse" || mount.type.starts_with("fuse.")) return {IdentifyFuseMount(mount)};
+  if (!mount.source.starts_with("/dev/")) return {};
+  const auto identify_device = [](const Mount& device_mount) {
+    const fs::path sysfs_path = FindSysfsEntry("/sys/dev/block", device_mount);
+    return Medium{IdentifyDrive(sysfs_path), IdentifyPartition(sysfs_path)};
+  };
+  Medium medium = identify_device(mount);
+  const Medium root = identify_device(root_mount);
+  if (medium.drive_id != root.drive_id) return medium;
+  return {.partition_id = medium.partition_id == root.partition_id ? "" : medium.partition_id};
 }
 
 }  // namespace seqsplit

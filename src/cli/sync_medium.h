@@ -17,9 +17,14 @@ struct Mount {
 // Returns the inode number and birth time of `path`, as far as `file_system_type` keeps them.
 std::string IdentifyInode(const std::filesystem::path& path, const std::string& file_system_type);
 
-// Returns the serial numbers or image files behind `mount`. Without any, the result is only valid
-// until the next restart, attachment of the drive or FUSE mount. It is empty for a share, which its
-// source identifies, and for the drive of `root_mount`, which is part of the computer.
-std::string IdentifyMedium(const Mount& mount, const Mount& root_mount);
+struct Medium {
+  // The serial numbers or image files. Without any, it is only valid until the next restart,
+  // attachment of the medium or FUSE mount. It is empty for a share, which its source identifies,
+  // and for the system drive, which is part of the computer.
+  std::string drive_id;
+  std::string partition_id;  // Empty for the root file system, and for a whole drive.
+};
+
+Medium IdentifyMedium(const Mount& mount, const Mount& root_mount);
 
 }  // namespace seqsplit

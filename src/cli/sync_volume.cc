@@ -96,14 +96,15 @@ Volume IdentifyVolume(const MountTable& mounts, const fs::path& directory,
   while (device_root.has_relative_path() &&
          GetDevice(device_root.parent_path()) == GetDevice(device_root))
     device_root = device_root.parent_path();
+  const Medium medium = IdentifyMedium(mount, find_mount("/"));
   const auto compute_id = [](const std::string& text) { return EncodeHex(ComputeSha256(text)); };
   return {.id = compute_id(identity + "/" + source).substr(0, kIdLength),
-          .medium_id = compute_id(IdentifyMedium(mount, find_mount("/"))).substr(0, kIdLength),
+          .medium_id = compute_id(medium.drive_id + medium.partition_id).substr(0, kIdLength),
           .anchor_path = EncodePath(anchor_path),
           .anchor_id = compute_id(IdentifyInode(anchor, mount.type)).substr(0, kIdLength),
           .legacy_id = compute_id(identity),
           .mount_point = EncodePath(device_root),
-          .is_legacy_id_unique = file_system_id != "0"};
+          .is_legacy_id_unique = file_system_id != "0" && medium.drive_id.empty()};
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ struct Volume {
   // The values by which release 0.3.0 identified a file system.
   std::string legacy_id;
   std::string mount_point;
-  bool is_legacy_id_unique = false;
+  bool is_legacy_id_unique = false;  // False if a clone on another drive can have `legacy_id`.
 
   bool operator==(const Volume&) const = default;
 };

@@ -179,8 +179,8 @@ def compute_legacy_attributes(path):
         link.name for link in Path("/dev/disk/by-uuid").glob("*") if link.stat().st_rdev == device
     ]
     file_system_id = uuids[0] if uuids else os.statvfs(path).f_fsid
-    if file_system_id == 0:
-        pytest.skip("the file system has no ID")
+    if file_system_id == 0 or device != Path("/").stat().st_dev:
+        pytest.skip("the file system has no ID, or is not the root file system")
     identity = f"sync/{machine_id or os.uname().nodename}/{file_system_id}"
     parents = [parent for parent in path.resolve().parents if parent.stat().st_dev == device]
     return {

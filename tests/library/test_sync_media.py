@@ -2,9 +2,14 @@
 
 import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
+import sync_support
 from sync_support import SyncedDirectory
+
+from library.test_mixed_releases import RELEASED_BINARY_PATH
 
 MOUNT_FAILURE_STATUS = 77
 
@@ -33,14 +38,73 @@ def run_mounted(directory, mount_command, script):
     return result.stderr
 
 
-@pytest.mark.parametrize("has_same_image_path", [False, True])
-def test_cloned_drive_deletes_nothing(directory, tmp_path, has_same_image_path):
+def create_cloned_images(directory, *file_names):
     if shutil.which("mkfs.ext4") is None:
         pytest.skip("mkfs.ext4 is missing")
-    directory.write_files("a.txt", "b.txt")
-    image, clone = tmp_path / "first.img", tmp_path / "clone.img"
+    directory.write_files(*file_names)
+    image = directory.path.with_name("first.img")
     subprocess.run(["mkfs.ext4", "-q", "-d", directory.path, image, "2M"], check=True)
-    shutil.copy(image, clone)
+    return image, shutil.copy(image, image.with_name("clone.img"))
+
+
+def run_on_mock_drive(directory, image, attributes, script):
+    """As run_mounted, with a drive that has a fixed serial number and `attributes` in sysfs."""
+    sysfs_path = Path(tempfile.mkdtemp(dir=image.parent))
+    for name, value in {"serial": "0001", **attributes}.items():
+        (sysfs_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (sysfs_path / name).write_text(f"{value}\n")
+    device = "part" if "part/partition" in attributes else ""
+    setup = (
+        "mount -t tmpfs none /sys/dev/block; "
+        f'ln -s {sysfs_path / device} "/sys/dev/block/$(mountpoint -d .)"'
+    )
+    return run_mounted(directory, f"mount -o loop {image}", f"{setup}; {script}")
+
+
+@pytest.mark.parametrize(
+    ("first_attributes", "clone_attributes"),
+    [
+        ({"removable": 1, "diskseq": 1}, {"removable": 1, "diskseq": 2}),
+        ({"part/partition": 1}, {"part/partition": 2}),
+        ({"dm/uuid": "LVM-origin"}, {"dm/uuid": "LVM-snapshot"}),
+    ],
+    ids=["card", "partition", "snapshot"],
+)
+def test_clone_with_the_same_serial_number_deletes_nothing(
+    directory, first_attributes, clone_attributes
+):
+    image, clone = create_cloned_images(directory, "a.txt", "b.txt")
+    run_on_mock_drive(directory, image, first_attributes, 'echo 1 >first.txt; "$@"')
+    errors = run_on_mock_drive(directory, clone, clone_attributes, '"$@"; rm b.txt; "$@"')
+    assert directory.list_paths() == ["a.txt", "first.txt"]
+    assert "first.txt" in errors
+
+
+def test_deletion_between_two_attachments_of_a_fixed_drive_is_synced(directory):
+    image, _ = create_cloned_images(directory, "a.txt", "b.txt")
+    attributes = {"removable": 0, "part/partition": 1}
+    run_on_mock_drive(directory, image, attributes | {"diskseq": 1}, '"$@"')
+    run_on_mock_drive(directory, image, attributes | {"diskseq": 2}, 'rm b.txt; "$@"')
+    assert directory.list_paths() == ["a.txt"]
+
+
+@pytest.mark.skipif(not RELEASED_BINARY_PATH, reason="SEQSPLIT_RELEASED_BINARY must be set")
+def test_clone_deletes_no_file_that_release_0_3_0_synced(directory, monkeypatch):
+    image, clone = create_cloned_images(directory, "a.txt")
+    with monkeypatch.context() as patch:
+        patch.setattr(sync_support, "BINARY_PATH", RELEASED_BINARY_PATH)
+        run_mounted(directory, f"mount -o loop {image}", 'echo 1 >first.txt; "$@"')
+    ids = directory.map_paths_to_ids()
+    assert "first.txt" in run_mounted(directory, f"mount -o loop {clone}", '"$@"')
+    run_mounted(directory, f"mount -o loop {image}", '"$@"')
+    assert directory.map_paths_to_ids() == ids
+    run_mounted(directory, f"mount -o loop {image}", 'rm first.txt; "$@"')
+    assert directory.list_paths() == ["a.txt"]
+
+
+@pytest.mark.parametrize("has_same_image_path", [False, True])
+def test_cloned_drive_deletes_nothing(directory, has_same_image_path):
+    image, clone = create_cloned_images(directory, "a.txt", "b.txt")
     run_mounted(directory, f"mount -o loop {image}", 'echo 1 >first.txt; echo 2 >draft.txt; "$@"')
     run_mounted(directory, f"mount -o loop {image}", 'rm draft.txt; echo Amended >b.txt; "$@"')
     assert directory.list_paths() == ["a.txt", "b.txt", "first.txt"]

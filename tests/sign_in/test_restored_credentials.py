@@ -165,3 +165,41 @@ def test_merge_adds_the_changes_after_the_backup(
     assert list_statuses() == [401, 200, 200]
     keys = [new.nodes[0].request_json("/v1/me", api_key=person["api_key"]) for person in people]
     assert [key.get("whole_document_deadline_ms") for key in keys] == [20000, 30000]
+
+
+def test_merge_keeps_the_later_program_keys_of_both_clusters(
+    cluster, start_cluster, directory, tmp_path
+):
+    username = directory.create_account().username
+
+    def create_keys(node, count, expected_status=200):
+        token = sign_in(node, username)["api_key"]
+        body = {"name": "Script"}
+        return [
+            node.request_json("/v1/me/keys", body, expected_status, api_key=token)
+            for _ in range(count)
+        ]
+
+    def revoke_key(key):
+        node.request_json(f"/v1/me/keys/{key['id']}", method="DELETE", api_key=token)
+
+    (restored_key,) = create_keys(cluster.nodes[0], 1)
+    cluster.run_command("backup", "--output", tmp_path / "archive")
+    old_keys = create_keys(cluster.nodes[0], 2)
+    for member in cluster.nodes:
+        member.stop()
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    node = new.nodes[0]
+    directory.configure_cluster(new)
+    new.run_command("keys", "confirm", "--all")
+    token = sign_in(node, username)["api_key"]
+    revoke_key(restored_key)
+    new_keys = create_keys(node, 16)
+    create_keys(node, 1, 409)
+    new.run_command("merge", cluster.directory)
+    new.run_command("keys", "confirm", *(key["id"] for key in old_keys))
+    revoke_key(old_keys.pop())
+    new.run_command("merge", cluster.directory)
+    listed_keys = node.request_json("/v1/me/keys", api_key=token)["data"]
+    assert {key["id"] for key in listed_keys} == {key["id"] for key in old_keys + new_keys}
+    assert {get_key_status(node, key["api_key"]) for key in old_keys + new_keys} == {200}

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/json_fields.h"
+#include "cluster/merge/merge_rules.h"
 
 namespace seqsplit {
 namespace {
@@ -13,6 +14,13 @@ constexpr size_t kIdDigitCount = 16;
 
 const char* GetKindName(CredentialKind kind) {
   return kind == CredentialKind::kSession ? "session" : "key";
+}
+
+// Each restored cluster has its own slots for program keys, so a merge keeps those of both sides.
+std::string GetSlotGroupName(const RegistryReader& read_registry, CredentialKind kind) {
+  if (kind == CredentialKind::kSession) return GetKindName(kind);
+  const RegistryEntries restores = read_registry(kRestoreKeyPrefix);
+  return GetKindName(kind) + (restores.empty() ? "" : "-" + restores.back().second);
 }
 
 }  // namespace
@@ -161,8 +169,10 @@ Result<WriteRegistryCall> BuildCredentialCreation(const RegistryReader& read_reg
   const std::vector<Credential> held =
       ListCredentials(read_registry(prefix), person, credential.kind, credential.created_unix_ms);
   credential.account_registry_key = person.registry_key;
-  for (int slot = 0; slot < kCredentialSlotCount; ++slot) {
-    credential.registry_key = fmt::format("{}{}/{:02}", prefix, GetKindName(credential.kind), slot);
+  const std::string slot_prefix = prefix + GetSlotGroupName(read_registry, credential.kind);
+  for (int slot = 0; slot < kCredentialSlotCount && std::ssize(held) < kCredentialSlotCount;
+       ++slot) {
+    credential.registry_key = fmt::format("{}/{:02}", slot_prefix, slot);
     if (std::ranges::count(held, credential.registry_key, &Credential::registry_key) == 0)
       return BuildCredentialWrite(credential);
   }

@@ -3,7 +3,7 @@
 // The browser sessions and program keys of people who sign in with a directory account, as pure
 // functions of the registry. Each is valid only while the account key that it names is; see
 // directory_people.h. The registry keeps a deleted key forever, so a person has a fixed number of
-// slots, which are emptied and reused.
+// slots, which are emptied and reused. A restore adds slots for program keys.
 
 #include <string>
 #include <string_view>
@@ -91,7 +91,8 @@ Status CheckCredential(const RegistryReader& read_registry, const Principal& cal
 std::vector<Credential> ListCredentials(const RegistryEntries& entries, const Principal& person,
                                         CredentialKind kind, int64_t unix_ms);
 
-// Without a free slot, a session replaces the oldest, and a program key fails with kConflict.
+// With kCredentialSlotCount of its kind, a session replaces the oldest, and a program key fails
+// with kConflict.
 Result<WriteRegistryCall> BuildCredentialCreation(const RegistryReader& read_registry,
                                                   const Principal& person, Credential credential);
 

@@ -85,7 +85,9 @@ RouteResult GetCredentials(CredentialKind kind, RequestContext& context) {
   for (const Credential& credential :
        ListCredentials(registry.entries, context.principal, kind, GetUnixTimeMs()))
     items.push_back(FormatCredentialJson(credential));
-  co_return BuildListResponse(context.GetRequest(), items, kCredentialSlotCount);
+  // A merge can exceed kCredentialSlotCount.
+  co_return BuildListResponse(context.GetRequest(), items,
+                              std::max<int>(kCredentialSlotCount, std::ssize(items)));
 }
 
 ApiResult<AdminChange> ParseKeyCreation(const RequestContext& context) {

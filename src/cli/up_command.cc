@@ -12,6 +12,7 @@
 #include <ranges>
 
 #include "api/people/api_key.h"
+#include "api/people/initial_key_marker.h"
 #include "base/file.h"
 #include "base/resource_limits.h"
 #include "base/signals.h"
@@ -340,9 +341,16 @@ Status RunCluster(UpOptions options) {
   fs::remove(cluster_file);
   SEQSPLIT_RETURN_IF_ERROR(
       LoadOrGenerateCredential(options.data_directory / "secret", GenerateClusterSecret));
-  SEQSPLIT_ASSIGN_OR_RETURN(
-      const std::string api_key,
-      LoadOrGenerateCredential(options.data_directory / "admin.key", GenerateApiKey));
+  const auto has_store = [](const fs::path& path) { return fs::exists(path / "records.db"); };
+  const bool is_new_cluster =
+      std::ranges::none_of(fs::directory_iterator(options.data_directory), has_store);
+  const fs::path key_path = options.data_directory / "admin.key";
+  // No node adds a key that an earlier cluster in this directory has revoked.
+  if (is_new_cluster &&
+      HasRevocationMarker(key_path, HashApiKey(ReadCredentialFile(key_path).value_or(""))))
+    fs::remove(key_path);
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
+                            LoadOrGenerateCredential(key_path, GenerateApiKey));
   // One download, with one progress bar, serves all nodes.
   SEQSPLIT_RETURN_IF_ERROR(ReadModelShape(options.model.name, options.model.GetLoadOptions()));
   if (options.memory_budget_mb == 0) options.memory_budget_mb = ReadMemoryLimitBytes() / 2 >> 20;
@@ -358,8 +366,7 @@ Status RunCluster(UpOptions options) {
   if (!IsSignalIgnored(SIGHUP)) sigaddset(&signals, SIGHUP);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   SEQSPLIT_ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, DescribeNodes(options));
-  const auto has_store = [](const fs::path& path) { return fs::exists(path / "records.db"); };
-  if (std::ranges::none_of(fs::directory_iterator(options.data_directory), has_store)) {
+  if (is_new_cluster) {
     const LocalNode& founder = nodes.front();
     SEQSPLIT_RETURN_IF_ERROR(CreateCluster(founder.data_directory, founder.id, founder.id));
   }
@@ -371,7 +378,7 @@ Status RunCluster(UpOptions options) {
     if (const Result<json> holder = RequestJson(endpoints, {.path = "/v1/me"});
         !holder && holder.error().code == ErrorCode::kUnauthenticated) {
       fmt::print(stderr, "The key in {} is revoked. Put a current admin key there, and restart.\n",
-                 (options.data_directory / "admin.key").string());
+                 key_path.string());
     }
     SEQSPLIT_RETURN_IF_ERROR(ApplyChangedSettings(options, endpoints));
     return WriteClusterFile(cluster_file, api_key, nodes);

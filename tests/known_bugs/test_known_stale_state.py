@@ -1,13 +1,12 @@
-"""The README's known issues of a set-aside store, a backup's age and a revoked first key."""
+"""The README's known issues of a set-aside store and a backup's age."""
 
-import shutil
 import signal
 from pathlib import Path
 
 from clock_support import restart_with_clock_offset
 from known_issues import check_known_issue, mark_known_issue, poll_until
 from library_support import LibraryUser
-from local_cluster import LocalCluster, wait_until
+from local_cluster import wait_until
 from store_support import has_stored_bytes, wait_for_record_key
 
 
@@ -40,19 +39,3 @@ def test_doctor_warns_of_a_backup_that_is_dated_in_the_future(start_cluster, tmp
         lambda: "warn  last backup" in cluster.run_command("doctor", check=False).stdout, 3
     )
     check_known_issue(has_warning, "doctor calls a backup of unknown age recent")
-
-
-@mark_known_issue("the marker of the revocation does not name its cluster")
-def test_new_cluster_has_a_key_after_the_revocation_of_the_previous_one(tmp_path):
-    with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
-        node = cluster.nodes[0]
-        [initial_key] = node.request_json("/v1/admin/keys")["data"]
-        admin_key = node.request_json("/v1/admin/keys", {"name": "Ana", "admin": True})["api_key"]
-        path = f"/v1/admin/keys/{initial_key['id']}"
-        wait_until(lambda: node.open_url(path, method="DELETE", api_key=admin_key).status != 503)
-        wait_until((cluster.directory / "admin.key.revoked").exists)
-    for node in cluster.nodes:
-        shutil.rmtree(node.data_dir)
-    with LocalCluster(cluster.directory, node_count=2) as cluster:
-        status = cluster.nodes[0].open_url("/v1/me").status
-    check_known_issue(status != 401, "the key in cluster.json is rejected")

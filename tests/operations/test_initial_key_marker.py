@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from api.test_stated_limits import get_key_status
-from local_cluster import wait_until
+from local_cluster import LocalCluster, wait_until
 from records.test_majority import run_only
 
 from operations.test_copied_stores import save_copy, switch_to_copy
@@ -39,3 +39,18 @@ def roll_back_revocation_of_initial_key(cluster, is_key_in_data_directory):
 def test_revocation_of_the_initial_key_survives_copies_of_all_nodes(start_cluster):
     cluster = start_cluster(node_count=2)
     assert roll_back_revocation_of_initial_key(cluster, is_key_in_data_directory=False) == 401
+
+
+def test_new_cluster_has_a_key_after_the_revocation_of_the_previous_one(tmp_path):
+    with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
+        node, revoked_key = cluster.nodes[0], cluster.api_key
+        [initial_key] = node.request_json("/v1/admin/keys")["data"]
+        admin_key = node.request_json("/v1/admin/keys", {"name": "Ana", "admin": True})["api_key"]
+        path = f"/v1/admin/keys/{initial_key['id']}"
+        wait_until(lambda: node.open_url(path, method="DELETE", api_key=admin_key).status != 503)
+        wait_until((cluster.directory / "admin.key.revoked").exists)
+    for node in cluster.nodes:
+        shutil.rmtree(node.data_dir)
+    with LocalCluster(cluster.directory, node_count=2) as cluster:
+        keys = ({"api_key": cluster.api_key}, {"api_key": revoked_key})
+        assert [get_key_status(cluster.nodes[0], key) for key in keys] == [200, 401]

@@ -69,17 +69,18 @@ def create_credential_user(cluster, loss):
     """Returns an admin with a credential that `loss` can end, and the function that revokes it."""
     if loss not in ("session", "program key", "account", "directory"):
         user = LibraryUser(cluster, "Ben", admin=True)
-        user.key_id = user.id
+        user.setup_key_id = None
         return user, lambda: user.node.request_json(f"/v1/admin/keys/{user.id}", method="DELETE")
     user, account = LibraryUser(cluster, "Unused"), cluster.accounts.create_account()
     cluster.accounts.modify_entry(ADMINS_DN, "add", "member", account.dn)
-    token = sign_in(user.node, account.username)["api_key"]
+    setup_session = sign_in(user.node, account.username)
+    user.setup_key_id, token = setup_session["id"], setup_session["api_key"]
     key = sign_in(user.node, account.username)
     user.id, path = key["person_id"], f"/v1/me/sessions/{key['id']}"
     if loss == "program key":
         key = user.node.request_json("/v1/me/keys", {"name": "Mail", "admin": True}, api_key=token)
         path = f"/v1/me/keys/{key['id']}"
-    user.key_id, user.api_key = key["id"], key["api_key"]
+    user.api_key = key["api_key"]
 
     def disable_account():
         cluster.accounts.modify_entry(account.dn, "add", "shadowExpire", "1")
@@ -116,7 +117,8 @@ def test_every_route_refuses_a_request_that_loses_access_before_its_end(slow_clu
             entry
             for user in users
             for entry in list_entries(ana.node, person=user.id, outcome="succeeded")
-            if entry["key_id"] == user.key_id and entry["action"] != "session.create"
+            if user.setup_key_id is None
+            or (entry["key_id"] != user.setup_key_id and entry["action"] != "session.create")
         ]
 
     connections = {}

@@ -553,3 +553,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Copies of all nodes enabled a revoked initial key](copies-enabled-a-revoked-initial-key.md)
 - ["Read as windows-1252" deleted the file before its new upload](second-encoding-deleted-the-file.md)
 - [Both sanitizer runs failed on code that they could not see](sanitizers-reported-their-own-blind-spots.md)
+- [`sync` deleted files for a clone after the upgrade, or with the same serial number](clones-with-one-identifier.md)
+- [A crash lost the audit entries of a node's last reads](crash-lost-audited-reads.md)
+- [A merge dropped a program key whose slot both clusters had used](merge-dropped-a-key-in-a-shared-slot.md)
+- [`up` started a new cluster without a working key](up-reused-a-revoked-key.md)

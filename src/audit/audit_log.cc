@@ -19,17 +19,21 @@ constexpr milliseconds kMaintenanceInterval(1000);
 constexpr int kMaintenanceCountPerSave = 5;
 constexpr std::chrono::seconds kPackingRetryInterval(30);
 constexpr std::chrono::minutes kRepeatedReadPeriod(10);
+constexpr size_t kRecoveredBatchEntryCount = 1024;
 constexpr size_t kMaxRecentReadCount = 65'536;
 constexpr int64_t kMaxBatchAgeMs = std::chrono::hours(6) / milliseconds(1);
 constexpr int64_t kMinSegmentCountPerRetention = 64;
 
 }  // namespace
 
-AuditLog::AuditLog(ClusterService& service, NodeId node_id, std::string release)
+AuditLog::AuditLog(ClusterService& service, NodeId node_id, std::string release,
+                   const std::filesystem::path& spool_directory)
     : service_(service),
       client_(service),
       node_id_(std::move(node_id)),
       release_(std::move(release)),
+      spool_(spool_directory),
+      unconfirmed_batches_(BuildRecoveredBatches()),
       writer_thread_(std::bind_front(&AuditLog::WriteQueuedEntries, this)),
       maintenance_thread_(std::bind_front(&AuditLog::RunMaintenance, this)) {}
 
@@ -54,6 +58,7 @@ void AuditLog::Append(const AuditEvent& event) { QueueEntry(CreateEventEntry(eve
 
 void AuditLog::QueueEntry(AuditEntry entry, NameResolver resolve_names) {
   const std::lock_guard lock(mutex_);
+  last_sequence_number_ = spool_.Append(entry);
   queue_.emplace_back(std::move(entry), std::move(resolve_names));
   ++unwritten_count_;
   condition_.notify_all();
@@ -90,11 +95,37 @@ Result<AuditPage> AuditLog::ReadPage(AuditQuery query) {
   return SelectAuditEntries(list, query);
 }
 
+std::deque<AuditLog::UnconfirmedBatch> AuditLog::BuildRecoveredBatches() {
+  const std::vector<AuditEntry> entries = spool_.TakeRecoveredEntries();
+  std::deque<UnconfirmedBatch> batches;
+  for (size_t begin = 0; begin < entries.size(); begin += kRecoveredBatchEntryCount) {
+    const size_t end = std::min(begin + kRecoveredBatchEntryCount, entries.size());
+    batches.push_back({.call = {{BuildAuditBatch(std::span(entries).subspan(begin, end - begin))}},
+                       .last_sequence_number = end});
+  }
+  return batches;
+}
+
+Status AuditLog::ConfirmBatches() {
+  std::unique_lock lock(mutex_);
+  for (size_t count = unconfirmed_batches_.size(); count > 0; --count) {
+    UnconfirmedBatch& batch = unconfirmed_batches_.front();  // Other threads only append.
+    lock.unlock();
+    if (!batch.event.valid()) batch.event = client_.StartCall(batch.call);
+    SEQSPLIT_RETURN_IF_ERROR(client_.WaitForEvent(std::move(batch.event)));
+    spool_.ReleaseEntries(batch.last_sequence_number);
+    lock.lock();
+    unconfirmed_batches_.pop_front();
+  }
+  return {};
+}
+
 void AuditLog::WriteQueuedEntries(const std::stop_token& stop_token) {
   while (true) {
     std::unique_lock lock(mutex_);
     if (!condition_.wait(lock, stop_token, [&] { return !queue_.empty(); })) return;
     auto queued_entries = std::exchange(queue_, {});
+    const uint64_t last_sequence_number = last_sequence_number_;
     lock.unlock();
     const Clock::time_point deadline = Clock::now() + kNameResolutionTimeout;
     std::vector<AuditEntry> entries;
@@ -103,7 +134,11 @@ void AuditLog::WriteQueuedEntries(const std::stop_token& stop_token) {
       entries.push_back(std::move(entry));
     }
     // After a failure, the batch stays in this node's catalog, and the peers pull it from there.
-    client_.StartCall(WriteAuditCall{{BuildAuditBatch(entries)}});
+    WriteAuditCall call{{BuildAuditBatch(entries)}};
+    std::future<ClientEvent> event = client_.StartCall(call);
+    lock.lock();
+    unconfirmed_batches_.push_back({std::move(call), std::move(event), last_sequence_number});
+    lock.unlock();
     unwritten_count_ -= entries.size();
     WaitForInterval(stop_token, kBatchInterval);
   }
@@ -126,6 +161,7 @@ void AuditLog::RunMaintenance(const std::stop_token& stop_token) {
               .target_id = node_id_,
               .details_json = nlohmann::json{{"release", release_}}.dump()});
     }
+    std::ignore = ConfirmBatches();
     if (!logged_events->is_first_storage_node || Clock::now() < next_packing_time) continue;
     if (const Status status = PackDueBatches(); !status) {
       spdlog::debug("the audit log's batches stay in the catalog: {}", status.error().message);

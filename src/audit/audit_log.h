@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "audit/audit_query.h"
+#include "audit/audit_spool.h"
 
 namespace seqsplit {
 
@@ -26,7 +27,8 @@ class AuditLog {
   using NameResolver = std::function<void(AuditEntry&)>;
 
   // `service` must outlive this object.
-  AuditLog(ClusterService& service, NodeId node_id, std::string release);
+  AuditLog(ClusterService& service, NodeId node_id, std::string release,
+           const std::filesystem::path& spool_directory);
   ~AuditLog();
 
   // Returns an entry of this node, with the current time.
@@ -36,6 +38,9 @@ class AuditLog {
   // These two return at once, and a thread writes the entry.
   void Append(const AuditEvent& event);
   void QueueEntry(AuditEntry entry, NameResolver resolve_names);
+
+  // Returns once the queued entries survive a crash of this process; see AuditSpool::WaitForWrites.
+  void WaitForSpool() { spool_.WaitForWrites(); }
 
   // Saves the usage totals, and returns true while entries are queued. A node that stops polls it.
   bool ContinueFlush();
@@ -50,6 +55,15 @@ class AuditLog {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct UnconfirmedBatch {
+    WriteAuditCall call;
+    std::future<ClientEvent> event;     // Invalid if `call` is not running.
+    uint64_t last_sequence_number = 0;  // In the spool.
+  };
+
+  std::deque<UnconfirmedBatch> BuildRecoveredBatches();
+  // Repeats the writes that failed, and releases the others' entries in the spool.
+  Status ConfirmBatches();
   void WriteQueuedEntries(const std::stop_token& stop_token);
   void RunMaintenance(const std::stop_token& stop_token);
   AuditEntry CreateEventEntry(const AuditEvent& event) const;
@@ -65,9 +79,12 @@ class AuditLog {
   const std::string release_;
   std::atomic<size_t> unwritten_count_ = 0;
   std::atomic<int64_t> cluster_time_ms_ = INT64_MAX;  // As in AuditEntry.
+  AuditSpool spool_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<std::pair<AuditEntry, NameResolver>> queue_;
+  uint64_t last_sequence_number_ = 0;                 // Of `queue_`.
+  std::deque<UnconfirmedBatch> unconfirmed_batches_;  // Oldest first.
   std::unordered_set<size_t> recent_read_hashes_;
   std::deque<std::pair<Clock::time_point, size_t>> recent_reads_;  // Oldest first.
   std::jthread writer_thread_;

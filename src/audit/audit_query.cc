@@ -72,8 +72,10 @@ Result<AuditPage> SelectAuditEntries(const AuditPartList& list, const AuditQuery
         continue;
       AuditEntry& candidate = candidates[entry.id()];
       // The copies are in any order. The final one has a status, or only an outcome if no request
-      // caused it.
-      if (candidate.status() == 0 && candidate.outcome() == AuditEntry::UNKNOWN)
+      // caused it. A copy from the spool can lack names.
+      if ((candidate.status() == 0 && candidate.outcome() == AuditEntry::UNKNOWN) ||
+          (candidate.outcome() == entry.outcome() &&
+           candidate.ByteSizeLong() < entry.ByteSizeLong()))
         candidate = std::move(entry);
     }
   }

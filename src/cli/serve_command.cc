@@ -110,8 +110,8 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const HttpServerSettings configured_http, BuildHttpSettings(options));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Create(settings));
   HttpServerSettings http = configured_http;  // Its audit log must not outlive `node`.
-  http.audit_log =
-      std::make_shared<AuditLog>(node->GetService(), settings.node_id, SEQSPLIT_VERSION);
+  http.audit_log = std::make_shared<AuditLog>(node->GetService(), settings.node_id,
+                                              SEQSPLIT_VERSION, settings.data_directory);
   http.model_name = node->GetModelName();
   http.model_shape = node->GetModel().config.shape;
   http.context_token_limit = node->GetModel().config.shape.max_position_count;

@@ -5,6 +5,7 @@ import http.client
 import json
 import time
 import urllib.parse
+from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, create_openai_client, read_events
@@ -143,3 +144,21 @@ def test_deletion_of_the_own_copy_keeps_the_matters_and_names_no_matter(ana):
     ana.request_json("DELETE", f"/v1/me/files/{file_id}", None, 404)
     assert (ana.list_file_ids(None), ana.list_file_ids(matter_id)) == (set(), {file_id})
     assert ana.request_json("GET", f"/v1/files/{file_id}/text")["text"] == "Rent"
+
+
+def test_reads_just_before_a_crash_are_logged(start_cluster):
+    cluster = start_cluster()
+    ana, node = LibraryUser(cluster, "Ana"), cluster.nodes[2]
+    file_id = ana.upload_file(None, b"The rent is 900.")["id"]
+    ana.node = node
+    ana.request_json("POST", CHAT_PATH, build_file_question(file_id))
+    for _ in range(10):
+        ana.download_file(file_id)
+    node.stop()
+    spool_paths = list(Path(node.data_dir).glob("audit-spool-*"))
+    for path in spool_paths:  # An incomplete last write.
+        path.write_bytes(path.read_bytes() + b"\x40\0\0\0\x08")
+    cluster.start_node(node)
+    assert wait_for_names(ana, "file.download", 10) == 10 * [(None, "a.txt")]
+    assert wait_for_names(ana, "file.read") == [(None, "a.txt")]
+    wait_until(lambda: not any(path.stat().st_size for path in spool_paths))

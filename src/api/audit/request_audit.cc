@@ -60,13 +60,16 @@ void SetResource(const RequestAccess& access, const ResourceRead& read, AuditEnt
   entry.set_target_name(TruncateAuditText(read.target_name));
 }
 
-void QueueReadEntry(const RequestContext& context, const ResourceRead& read) {
-  AuditEntry entry = CreateRequestEntry(context, read.action);
-  SetResource(*context.access, read, entry);
-  entry.set_details_json(SerializeJson({{"path", TruncateAuditText(context.GetRequest().path)}}));
-  SetAuditStatus(200, entry);
+void LogResourceReads(const RequestContext& context, const std::vector<ResourceRead>& reads) {
   AuditLog& log = *context.services.settings.audit_log;
-  if (log.RegisterRead(entry)) log.QueueEntry(std::move(entry), nullptr);
+  for (const ResourceRead& read : reads) {
+    AuditEntry entry = CreateRequestEntry(context, read.action);
+    SetResource(*context.access, read, entry);
+    entry.set_details_json(SerializeJson({{"path", TruncateAuditText(context.GetRequest().path)}}));
+    SetAuditStatus(200, entry);
+    if (log.RegisterRead(entry)) log.QueueEntry(std::move(entry), nullptr);
+  }
+  if (!reads.empty()) log.WaitForSpool();
 }
 
 // Returns the owners from which `DELETE /v1/files/{id}` erases the file: each matter that the
@@ -171,9 +174,9 @@ void RequestAudit::LogReads(int status) {
     AuditLog& log = *context_.services.settings.audit_log;
     if (log.RegisterRead(entry) || policy_.kind == AuditKind::kExport)
       log.QueueEntry(std::move(entry), std::move(resolve_names));
+    if (status < 400) log.WaitForSpool();
   }
-  if (status >= 400) return;
-  for (const ResourceRead& read : reads) QueueReadEntry(context_, read);
+  if (status < 400) LogResourceReads(context_, reads);
 }
 
 Awaitable<ApiStatus> RequestAudit::LogResult(const ApiResult<HttpResponse>& result) {
@@ -212,7 +215,7 @@ Awaitable<ApiStatus> RequestAudit::LogChangeOutcome(const ApiResult<HttpResponse
 
 void LogPendingReads(const RequestContext& context) {
   if (!context.services.settings.audit_log) return;
-  for (const ResourceRead& read : context.access->TakeReads()) QueueReadEntry(context, read);
+  LogResourceReads(context, context.access->TakeReads());
 }
 
 }  // namespace seqsplit

@@ -62,3 +62,40 @@ def test_clause_numbers_equal_those_of_libreoffice(tmp_path):
         expected_numbers = list_clause_numbers(exported.decode())
         assert len(expected_numbers) == 30
         assert list_clause_numbers(convert(path.read_bytes())["text"]) == expected_numbers
+
+
+def build_list(overrides_by_id, items):
+    """`overrides_by_id` has each list's starts by level. An item is (list ID, level index)."""
+    levels = [build_level(0, "decimal", "%1."), build_level(1, "decimal", "%1.%2")]
+    numbering = f'<w:abstractNum w:abstractNumId="1">{"".join(levels)}</w:abstractNum>'
+    for list_id, starts in overrides_by_id.items():
+        numbering += f'<w:num w:numId="{list_id}"><w:abstractNumId w:val="1"/>'
+        for index, start in starts.items():
+            numbering += f'<w:lvlOverride w:ilvl="{index}"><w:startOverride w:val="{start}"/>'
+            numbering += "</w:lvlOverride>"
+        numbering += "</w:num>"
+    body = "".join(
+        build_paragraph(f"Clause{index}", properties=build_list_properties(*item))
+        for index, item in enumerate(items)
+    )
+    return build_docx(body + build_paragraph("End"), numbering=numbering)
+
+
+def test_restarted_lists_have_the_numbers_of_libreoffice(tmp_path):
+    generator = random.Random(1)
+    paths = [tmp_path / f"{index}.docx" for index in range(20)]
+    overrides = [{}, {0: 1}, {0: 5}, {1: 1}, {0: 1, 1: 1}, {0: 5, 1: 1}]
+    for path in paths:
+        overrides_by_id = {1: {}} | {list_id: generator.choice(overrides) for list_id in (2, 3, 4)}
+        items = [(generator.randint(1, 4), generator.randint(0, 1)) for _ in range(12)]
+        path.write_bytes(build_list(overrides_by_id, [(1, 0), *items]))
+    for path, exported in zip(paths, export_with_libreoffice(paths, "txt"), strict=True):
+        expected_numbers = list_clause_numbers(exported.decode())
+        assert len(expected_numbers) == 13
+        assert list_clause_numbers(convert(path.read_bytes())["text"]) == expected_numbers
+
+
+def test_overridden_start_applies_at_each_restart_of_its_level():
+    """ECMA-376, first edition, Part 4, 2.9.28. LibreOffice applies it only once."""
+    text = convert(build_list({1: {1: 5}}, [(1, 0), (1, 1), (1, 1), (1, 0), (1, 1)]))["text"]
+    assert list_clause_numbers(text) == ["1.", "1.5", "1.6", "2.", "2.5"]

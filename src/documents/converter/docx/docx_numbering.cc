@@ -230,8 +230,9 @@ std::pair<DocxNumbering::List, int> DocxNumbering::ResolveListLevel(pugi::xml_no
 
 const DocxNumbering::Counters& DocxNumbering::AdvanceCounters(const List& list, int level_index) {
   Counters& counters = counters_[list.definition];
-  const pugi::xml_node level_override = list.GetOverride(level_index);
-  if (level_override.child("startOverride") && applied_overrides_.insert(level_override).second) {
+  // Word restarts a list once for each "num", even if that overrides several levels.
+  if (list.GetOverride(level_index).child("startOverride") &&
+      restarted_instances_.insert(list.instance).second) {
     counters[level_index].reset();
   }
   if (counters[level_index]) ++*counters[level_index];

@@ -63,7 +63,7 @@ class DocxNumbering {
   NodeIndex definitions_;
   std::array<std::set<std::string>, kLevelCount> bullets_;  // Of all lists, by their level.
   std::map<pugi::xml_node, Counters> counters_;  // Lists with one definition share their counters.
-  std::set<pugi::xml_node> applied_overrides_;
+  std::set<pugi::xml_node> restarted_instances_;
   pugi::xml_document built_in_lists_;
   std::pair<List, int> last_paragraph_level_;  // A LISTNUM without a name continues this list.
 };

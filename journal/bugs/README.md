@@ -557,3 +557,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A crash lost the audit entries of a node's last reads](crash-lost-audited-reads.md)
 - [A merge dropped a program key whose slot both clusters had used](merge-dropped-a-key-in-a-shared-slot.md)
 - [`up` started a new cluster without a working key](up-reused-a-revoked-key.md)
+- [A PDF's label beside several columns stayed below its first values](labels-beside-several-columns.md)
+- [A restarted Word list restarted again at each of its levels](list-restarted-at-each-level.md)

@@ -366,3 +366,25 @@ def test_running_header_of_full_pages_is_no_change(tmp_path, header_size):
         pages = [lines[index : index + line_count] for index in range(0, len(lines), line_count)]
         path.write_bytes(draw_pdf(*[functools.partial(paint, page) for page in pages]))
     assert json.loads(run_seqsplit("compare", "--json", *paths).stdout)["changes"] == []
+
+
+@pytest.mark.parametrize("alignment", ["MIDDLE", "BOTTOM"])
+@pytest.mark.parametrize("rule", [None, "LINEBELOW", "GRID"])
+@pytest.mark.parametrize(
+    "columns",
+    [
+        [["$758", "$802", "$505"], ["$831", "$378", "$203"]],
+        [["$758", "$802", "$505"], ["For desks", "For lamps", "For doors"]],
+        [["For pipes", "For pumps", "For tiles"], ["For desks", "For lamps", "For doors"]],
+        [["$758", "$802"], ["$831", "$378", "$203", "$144"]],
+    ],
+    ids=["amounts", "amounts and text", "text", "taller last column"],
+)
+@pytest.mark.parametrize("row_index", [0, 1])
+def test_values_of_several_columns_follow_their_label(row_index, columns, rule, alignment):
+    rows = [("Rent", [["$11"], ["$12"]]), ("Heat", [["$13"], ["$14"]])]
+    rows.insert(row_index, ("Repairs", columns))
+    style = [("VALIGN", (0, 0), (-1, -1), alignment)]
+    style += [(rule, (0, 0), (-1, -1), 0.5, "black")] * bool(rule)
+    text = convert_table([[label, *map("\n".join, cells)] for label, cells in rows], style)
+    assert_row_order(text, [(label, cells[0] + cells[1]) for label, cells in rows])

@@ -38,10 +38,37 @@ Cell GroupLines(std::span<Word* const> words) {
   return GroupRows(std::move(copies));
 }
 
+// The words between two rules, which can also enclose several rows.
+struct Band {
+  std::span<Word*> first_column, other_columns;
+  double top = 0;  // The y of the upper rule.
+};
+
+Band SplitFirstColumn(std::span<Word*> words, double top) {
+  std::ranges::sort(words, {}, [](const Word* word) { return word->box.left; });
+  size_t count = 1;
+  for (const Word* rightmost = words[0];
+       count < words.size() && !IsInEarlierColumn(*rightmost, *words[count], false); ++count) {
+    if (words[count]->box.right > rightmost->box.right) rightmost = words[count];
+  }
+  return {words.first(count), words.subspan(count), top};
+}
+
+std::vector<Cell> SplitIntoColumns(std::vector<Word*> words) {
+  std::vector<Cell> columns;
+  for (Band band{.other_columns = words}; !band.other_columns.empty();) {
+    band = SplitFirstColumn(band.other_columns, 0);
+    columns.push_back(GroupLines(band.first_column));
+  }
+  return columns;
+}
+
 // Returns the offset to the baseline of the value beside it, for each line of `label` that has one.
 std::vector<double> ListValueOffsets(const Cell& label, const Cell& values) {
   std::vector<double> offsets;
   for (const TextRow& line : label) {
+    // A shorter cell after the label can be centered between its lines.
+    if (IsInEarlierColumn(label[0].back(), line[0], false)) continue;
     const auto value = std::ranges::find_if(values, [&](const TextRow& other) {
       return !IsBelow(line[0], other[0]) && !IsBelow(other[0], line[0]);
     });
@@ -141,6 +168,18 @@ bool EndsWithRow(std::span<Word* const> earlier_words, const Word& label_word,
   return false;
 }
 
+// Returns whether `later_words`, in the order of drawing, start with a label below `label_word` and
+// then a value in a later column.
+bool StartsWithRow(std::span<Word* const> later_words, const Word& label_word,
+                   bool is_right_to_left) {
+  const auto value = std::ranges::find_if(later_words, [&](const Word* word) {
+    return !IsBelow(*word, label_word) || IsInEarlierColumn(label_word, *word, is_right_to_left);
+  });
+  return value != later_words.begin() && value != later_words.end() &&
+         IsBelow(**value, label_word) && !IsBelow(**value, **(value - 1)) &&
+         IsInEarlierColumn(**(value - 1), **value, is_right_to_left);
+}
+
 // A label that starts below the first line of the values beside it.
 struct LabeledRow {
   std::vector<Word*> label_words, value_words;
@@ -148,6 +187,18 @@ struct LabeledRow {
   Cell label = GroupLines(label_words), values = GroupLines(value_words);
   LabelAlignment alignment = ClassifyAlignment(label, values);
 
+  std::vector<Cell> value_columns = SplitIntoColumns(value_words);
+
+  // Returns whether a column has a line above the label that is no heading.
+  bool HasValueAboveLabel() const {
+    return StartsWithValue(values) || std::ranges::any_of(value_columns, [&](const Cell& column) {
+             return IsBelow(label[0][0], column[0][0]) && StartsWithValue(column);
+           });
+  }
+  bool HasField() const {
+    return std::ranges::any_of(value_columns,
+                               [&](const Cell& column) { return ResemblesField(label, column); });
+  }
   bool IsLabelDrawnFirst() const { return GetDrawRange(label).second < GetDrawRange(values).first; }
   // Accounts have subtotals without a label, in rows of their own.
   bool CanFollowSubtotal() const {
@@ -176,48 +227,42 @@ std::vector<LabeledRow> FindRowsByDrawOrder(std::vector<Word*> words) {
       continue;
     const auto label_words = std::span(words).subspan(begin, index - begin);
     const auto is_beside_label = [&](const Word* value) {
-      return !IsBelow(first_value, *value) &&
-             std::ranges::all_of(label_words, [&](const Word* word) {
-               return IsInEarlierColumn(*word, *value, is_right_to_left);
-             });
+      return std::ranges::all_of(label_words, [&](const Word* word) {
+        return IsInEarlierColumn(*word, *value, is_right_to_left);
+      });
     };
     const auto later_words = std::span(words).subspan(index);
-    const std::span value_words(later_words.begin(),
-                                std::ranges::find_if_not(later_words, is_beside_label));
-    const Cell label = GroupLines(label_words), values = GroupLines(value_words);
+    std::span value_words(later_words.begin(),
+                          std::ranges::find_if_not(later_words, is_beside_label));
+    const Cell label = GroupLines(label_words);
+    const bool follows_row = !rows.empty() && previous_end == begin;
+    const auto is_in_table = [&] {
+      return follows_row || EndsWithRow(std::span(words).first(begin), last, is_right_to_left) ||
+             StartsWithRow(later_words.subspan(value_words.size()), last, is_right_to_left);
+    };
+    // Text above the first value is a taller cell, or else another column of the page.
+    const auto higher_word = std::ranges::find_if(
+        value_words, [&](const Word* value) { return IsBelow(first_value, *value); });
+    if (higher_word != value_words.end() &&
+        (!is_in_table() ||
+         ClassifyAlignment(label, GroupLines(value_words)) == LabelAlignment::kOther))
+      value_words = {value_words.begin(), higher_word};
+    const Cell values = GroupLines(value_words);
     if (values.empty() || IsBelow(label.back()[0], values.back()[0])) continue;
     // Other text above the label shows that it is a line of a column.
     Rectangle area = GetBounds(label);
     area.bottom = area.top;
-    area.top = first_value.box.top;
+    area.top = values[0][0].box.top;
     if (std::ranges::any_of(words,
                             [&](const Word* word) { return area.ContainsCenter(word->box); }))
       continue;
-    const bool follows_row = !rows.empty() && previous_end == begin;
     if (follows_row) rows.back().is_in_table = true;
-    rows.push_back(
-        {{label_words.begin(), label_words.end()},
-         {value_words.begin(), value_words.end()},
-         follows_row || EndsWithRow(std::span(words).first(begin), last, is_right_to_left)});
+    rows.push_back({{label_words.begin(), label_words.end()},
+                    {value_words.begin(), value_words.end()},
+                    is_in_table()});
     previous_end = index + value_words.size();
   }
   return rows;
-}
-
-// The words between two rules, which can also enclose several rows.
-struct Band {
-  std::span<Word*> first_column, other_columns;
-  double top = 0;  // The y of the upper rule.
-};
-
-Band SplitFirstColumn(std::span<Word*> words, double top) {
-  std::ranges::sort(words, {}, [](const Word* word) { return word->box.left; });
-  size_t count = 1;
-  for (const Word* rightmost = words[0];
-       count < words.size() && !IsInEarlierColumn(*rightmost, *words[count], false); ++count) {
-    if (words[count]->box.right > rightmost->box.right) rightmost = words[count];
-  }
-  return {words.first(count), words.subspan(count), top};
 }
 
 // Reorders `words`, to which the result refers.
@@ -387,21 +432,25 @@ RowAction ChooseAction(const LabeledRow& row, bool is_usual_alignment) {
   if (label.size() == 1 && row.is_in_table && std::ranges::count_if(values, has_amount) == 1 &&
       IsBelow(label[0][0], std::ranges::find_if(values, has_amount)->front()))
     return kJoin;
-  if (SpansSeveralRows(row) && !ResemblesField(label, values)) return kRaise;
+  if (SpansSeveralRows(row) && !row.HasField()) return kRaise;
   // Joining would separate the values of each line.
   const bool has_inner_rows = std::ranges::count_if(values, [](const TextRow& line) {
                                 return SplitRow(line, kMinGutterEm).size() > 1;
                               }) > 1;
-  if (StartsWithValue(values)) {
+  const bool is_one_cell = row.IsLabelDrawnFirst() && row.is_in_table &&
+                           (label.size() == 1 || (is_centered && is_usual_alignment));
+  if (row.HasValueAboveLabel()) {
+    if (has_inner_rows && (is_centered || is_usual_alignment)) return kRaise;
     // One label at the bottom can be that of a total.
-    if (has_inner_rows) return is_centered || is_usual_alignment ? kRaise : kKeep;
+    if (has_inner_rows) return is_one_cell ? kJoin : kKeep;
     constexpr double kMaxLabelHeightEm = 2.5;
     const bool is_compact =
         GetBounds(label).GetHeight() < kMaxLabelHeightEm * label[0][0].font_size;
     return label.size() == 1 || (is_compact && values.size() > label.size() + 1) ? kJoin : kKeep;
   }
-  if (label.size() > 1 || has_inner_rows || !(row.is_in_table || is_centered)) return kKeep;
-  return is_usual_alignment || !ResemblesField(label, values) ? kJoin : kKeep;
+  if (label.size() > 1 || has_inner_rows) return is_one_cell && !row.HasField() ? kJoin : kKeep;
+  if (!row.is_in_table && !is_centered) return kKeep;
+  return is_usual_alignment || !row.HasField() ? kJoin : kKeep;
 }
 
 }  // namespace
@@ -413,7 +462,7 @@ bool RaiseRowLabels(PageContent& content) {
   std::multiset<LabelAlignment> alignments;
   const auto shows_alignment = [](const LabeledRow& row) {
     return !row.CanFollowSubtotal() &&
-           (!CanLabelSingleLines(row.label, row.values) || StartsWithValue(row.values));
+           (!CanLabelSingleLines(row.label, row.values) || row.HasValueAboveLabel());
   };
   for (const LabeledRow& row : rows) {
     if (shows_alignment(row)) alignments.insert(row.alignment);

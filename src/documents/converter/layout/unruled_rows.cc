@@ -41,15 +41,20 @@ bool IsOneRow(std::span<const CellLine> lines) {
          (std::ranges::none_of(cells, HasSeveralValues) && std::ranges::all_of(cells, is_one_cell));
 }
 
-// Returns whether the first column starts below an amount, but all columns are drawn one after
+// Returns whether the first column starts below a value, but all columns are drawn one after
 // another, as the cells of a row with a label at the middle or bottom are.
 bool HasLoweredLabel(std::span<const CellLine> lines) {
   constexpr size_t kMaxLabelLineCount = 2;
   CellRow cells = StackLines(lines);
   const auto is_amount = [](const TextRow& cell) { return !cell.empty() && ParseAmountUnit(cell); };
-  if (!lines[0][0].empty() || cells[0].empty() || cells[0].size() > kMaxLabelLineCount ||
-      std::ranges::none_of(lines[0], is_amount))
+  if (!lines[0][0].empty() || cells[0].empty() || cells[0].size() > kMaxLabelLineCount)
     return false;
+  // A label's colon, or a column's later amount, shows that the first line can be a heading.
+  bool can_start_with_heading = cells[0][0].back().text.ends_with(':');
+  for (size_t index = 1; index < cells.size(); ++index)
+    can_start_with_heading |=
+        !lines[0][index].empty() && std::ranges::any_of(cells[index], is_amount);
+  if (can_start_with_heading && std::ranges::none_of(lines[0], is_amount)) return false;
   std::erase_if(cells, [](const Cell& cell) { return cell.empty(); });
   return std::ranges::adjacent_find(cells, [](const Cell& left, const Cell& right) {
            return GetDrawRange(left).second >= GetDrawRange(right).first;

@@ -559,3 +559,10 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [`up` started a new cluster without a working key](up-reused-a-revoked-key.md)
 - [A PDF's label beside several columns stayed below its first values](labels-beside-several-columns.md)
 - [A restarted Word list restarted again at each of its levels](list-restarted-at-each-level.md)
+- [The audit log expired by a stale or a merged period](audit-log-expired-by-another-period.md)
+- [After joins with a node off, a complete list lacked files](fifth-node-completed-a-list-too-early.md)
+- [A merge reported deleted files as left out](merge-reported-deleted-files-as-left-out.md)
+- [A private table's earlier version outlasted a backup's hold](private-table-outlasted-the-hold.md)
+- [A proposer that missed many slots undid later changes](proposer-applied-its-change-twice.md)
+- [An upload that overlapped a deletion undid it, or got 404](uploads-that-overlapped-a-deletion.md)
+- [Deletions that waited for a lock blocked reads](waiting-deletions-blocked-reads.md)

@@ -14,4 +14,4 @@ A takeover is safe at any time: the earlier holder has the lower revision, and r
 
 **Limit.** A node that restarts before any other has noticed its crash keeps its locks for 15 s. Nodes of 0.3.0 do not yield.
 
-**Tests.** `test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed` and `test_edit_takes_over_the_lock_of_a_crashed_node`. The third has only the tester's script, which takes minutes.
+**Tests.** `test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed` and `test_edit_takes_over_the_lock_of_a_crashed_node`. The third is `SlowProposerGetsASlotWhileAnotherProposesContinuously`.

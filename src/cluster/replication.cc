@@ -161,7 +161,7 @@ void Replication::HandleTick() {
   parts.context.clock.MergeUnixTime(parts.context.core.unix_ms);
   UpdateUpgradeState(parts.context);
   parts.context.catalog.DropExpiredMarkers();
-  parts.replica.EraseExpiredRecords();
+  parts.replica.EraseExpiredRecords(parts.lease.IsHeld());
   if (parts.context.storage_set.GetSlot() == 0) parts.context.storage_set.UpdateMembers();
   parts.UpdateLease();
   parts.sync.HandleTick();

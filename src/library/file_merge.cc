@@ -47,6 +47,20 @@ Result<std::vector<std::string>> RemoveRecordsOfAbsentFiles(Library& library,
       for (const auto& [id, file] : *files)
         conversations.emplace(principal, HashConversation(file->blob_id));
     }
+    for (const auto& [id, obsolete] : table->obsolete_files)
+      conversations.emplace(principal, HashConversation(obsolete.file->blob_id));
+  }
+  // The merge counts the records of a deleted or replaced blob as deleted, and reports no loss.
+  for (const wire::RecordCopy& record : batch.records()) {
+    const std::string& principal = record.metadata().principal();
+    wire::ResponseHeader header;
+    if (!principals.contains(principal) || !header.ParseFromString(record.header())) continue;
+    const std::optional<FileInfo> file = ParseManifest(header.api_metadata());
+    if (!file) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        const bool is_deleted,
+        IsBlobDeleted(library.GetClient(), GetPrincipalOwner(principal), file->blob_id));
+    if (is_deleted) conversations.emplace(principal, record.metadata().conversation_hash());
   }
   const auto is_absent = [&](const wire::RecordMetadata& record) {
     return !conversations.contains({record.principal(), record.conversation_hash()});

@@ -7,7 +7,8 @@
 
 namespace seqsplit {
 
-// Removes the records of partial files that the cluster lacks, and returns their IDs.
+// Removes the records of partial files that the cluster neither has nor has deleted, and returns
+// their IDs.
 Result<std::vector<std::string>> RemoveRecordsOfAbsentFiles(Library& library,
                                                             wire::MergeBatch& batch);
 

@@ -271,14 +271,16 @@ std::vector<std::string> FileTables::ListOwnersWithObsoleteFiles() const {
   return owner_ids;
 }
 
-void FileTables::DropUnusedTables(const std::set<std::string>& matter_ids) {
+void FileTables::DropUnusedTables(const std::set<std::string>& matter_ids, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(owners_, [&](const auto& entry) {
     const auto& [owner_id, state] = entry;
     if (state.use_count() > 1) return false;  // It is being loaded.
-    return IsMatterPrincipal(owner_id)
-               ? !matter_ids.contains(owner_id)
-               : Clock::now() >= state->reload_time + kPersonalTableLifetime;
+    if (IsMatterPrincipal(owner_id)) return !matter_ids.contains(owner_id);
+    // Only a table in memory has its obsolete files erased, and a backup's hold can outlast it.
+    const bool has_obsolete_files =
+        state->files.table && !state->files.table->obsolete_files.empty();
+    return !has_obsolete_files && now >= state->reload_time + kPersonalTableLifetime;
   });
 }
 

@@ -42,8 +42,10 @@ class FileTables {
   // Returns the owners whose cached tables have obsolete files.
   std::vector<std::string> ListOwnersWithObsoleteFiles() const;
 
-  // Drops the tables of all other matters, and those of people that have not been used lately.
-  void DropUnusedTables(const std::set<std::string>& matter_ids);
+  // Drops the tables of all other matters, and those of people that have not been used lately
+  // and have no obsolete file.
+  void DropUnusedTables(const std::set<std::string>& matter_ids,
+                        std::chrono::steady_clock::time_point now);
 
   // True if the next LoadTable of some matter would list all its files again.
   bool HasOutdatedTable() const;

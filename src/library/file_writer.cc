@@ -179,7 +179,9 @@ Result<std::vector<FileInfo>> FileWriter::ListLoggedWrites(const std::set<std::s
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
   for (const auto& [key, value] : logs.entries) {
     for (const FileLogLine& line : ParseFileLog(value)) {
-      if (line.file_id != file_id || !owner_ids.contains(line.owner_id)) continue;
+      if (line.file_id != file_id || !owner_ids.contains(line.owner_id) ||
+          line.change_id.starts_with(kUpdateIdPrefix))
+        continue;
       SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
                                 IsBlobDeleted(client_, line.owner_id, line.blob_id));
       if (!is_deleted)

@@ -40,8 +40,8 @@ class FileWriter {
   // True if any node has logged a write of the blob, so that it can still be erased as unfinished.
   Result<bool> IsWriteLogged(const std::string& blob_id);
 
-  // Returns the `id`, `owner_id` and `blob_id` of each logged write of `file_id` for one of
-  // `owner_ids`, unless its blob is deleted.
+  // Returns the `id`, `owner_id` and `blob_id` of each logged write of a new blob of `file_id` for
+  // one of `owner_ids`, unless the blob is deleted.
   Result<std::vector<FileInfo>> ListLoggedWrites(const std::set<std::string>& owner_ids,
                                                  const std::string& file_id);
 

@@ -174,13 +174,13 @@ Status Library::PrepareWrite(const LibraryUser& user, const std::string& owner_i
 }
 
 Result<FileInfo> Library::StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
-                                    const FileText& text) {
+                                    const FileText& text, const std::function<Status()>& check_id) {
   if (IsInternalPurpose(file.purpose)) {
     return MakeError(ErrorCode::kInvalidArgument, "The purpose '{}' is reserved for the server.",
                      file.purpose);
   }
   file.replaced_blob_ids.clear();
-  return WriteBlob(user, std::move(file), bytes, text);
+  return WriteBlob(user, std::move(file), bytes, text, /*source=*/nullptr, check_id);
 }
 
 Result<FileInfo> Library::StoreCopy(const LibraryUser& user, const FileInfo& source, FileInfo copy,
@@ -200,7 +200,8 @@ Result<FileInfo> Library::StoreInternalFile(const LibraryUser& user, FileInfo fi
 }
 
 Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
-                                    const FileText& text, const FileInfo* source) {
+                                    const FileText& text, const FileInfo* source,
+                                    const std::function<Status()>& check_id) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
   std::shared_ptr<const FileTable> table;
   if (file.id.empty()) {
@@ -247,17 +248,28 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
   file.text_byte_count = text.text.size();
   file.page_count =
       text.text.empty() ? 0 : 1 + static_cast<int>(std::ranges::count(text.text, '\f'));
-  SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, file, [&]() -> Status {
-    if (source != nullptr) {  // The write is logged by now.
-      SEQSPLIT_ASSIGN_OR_RETURN(const auto source_table, ListFiles(source->owner_id));
-      if (!source_table->files.contains(source->id)) return MakeUnknownFileError();
-    }
+  const auto check_source = [&]() -> Status {
+    if (source == nullptr) return {};
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto source_table, ListFiles(source->owner_id));
+    return source_table->files.contains(source->id) ? Status() : MakeUnknownFileError();
+  };
+  const Status status = writer_.WriteFile(user, file, [&]() -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(check_source());  // The write is logged by now.
+    if (check_id) SEQSPLIT_RETURN_IF_ERROR(check_id());
     SEQSPLIT_ASSIGN_OR_RETURN(file.byte_part_ids, WriteBlobParts(client_, file, bytes));
     SEQSPLIT_ASSIGN_OR_RETURN(
         file.text_part_ids,
         WriteBlobParts(client_, file, text.text.empty() ? "" : EncodeFileText(text)));
     return WriteManifest(client_, file);
-  }));
+  });
+  if (status) return file;
+  if (status.error().code != ErrorCode::kNotFound || IsInternalPurpose(file.purpose) ||
+      !IsBlobDeleted(client_, file.owner_id, file.blob_id).value_or(false))
+    return std::unexpected(status.error());
+  // Unless its source or its matter is deleted, another write has stored the file, and the deletion
+  // of that has covered this one.
+  SEQSPLIT_RETURN_IF_ERROR(check_source());
+  SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
   return file;
 }
 
@@ -390,7 +402,7 @@ void Library::RunMaintenance(const std::stop_token& stop_token) {
         }
         std::set<std::string> matter_ids;
         for (const MatterEntry& matter : matters) matter_ids.insert(matter.id);
-        tables_.DropUnusedTables(matter_ids);
+        tables_.DropUnusedTables(matter_ids, std::chrono::steady_clock::now());
         has_changed |= tables_.HasOutdatedTable();
         std::ignore = EraseExpiredMatters(matters);
         if (const auto writes = writer_.FinishInterruptedWrites())

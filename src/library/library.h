@@ -47,10 +47,11 @@ class Library final : public LibraryReader {
   // Returns the stored file once it is committed, and every node lists it. `file` needs
   // `owner_id`, which is a matter's or that of `user`, and `name`. Without an `id` it gets a new
   // one. If the owner has that ID already, the stored file is returned unchanged. `revision` is a
-  // minimum. `text` can be empty. Fails with kInvalidArgument for an
-  // internal purpose.
+  // minimum. `text` can be empty. Fails with kInvalidArgument for an internal purpose.
+  // `check_id` runs once the write is logged, and must fail if the ID can be a deleted file's. A
+  // later deletion covers the write, which then succeeds as if it had preceded that.
   Result<FileInfo> StoreFile(const LibraryUser& user, FileInfo file, std::string_view bytes,
-                             const FileText& text);
+                             const FileText& text, const std::function<Status()>& check_id = {});
 
   // The same for a copy of `source`. Fails with kNotFound if that has been deleted. A deletion that
   // it misses sees it in ListLoggedWrites, and later in its owner's table.
@@ -127,7 +128,8 @@ class Library final : public LibraryReader {
  private:
   Status PrepareWrite(const LibraryUser& user, const std::string& owner_id);
   Result<FileInfo> WriteBlob(const LibraryUser& user, FileInfo file, std::string_view bytes,
-                             const FileText& text, const FileInfo* source = nullptr);
+                             const FileText& text, const FileInfo* source = nullptr,
+                             const std::function<Status()>& check_id = {});
   Status DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
                      const std::string& file_id, bool covers_earlier_clusters);
   // Returns the latest manifest of each blob of an ordinary file that is not obsolete in `table`,

@@ -60,6 +60,8 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
                             const std::string& file_id, bool covers_earlier_clusters) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
+  // A write that ends after this read is in the lists that follow.
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto unfinished_files, ListLoggedWrites({owner_id}, file_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
   SEQSPLIT_ASSIGN_OR_RETURN(auto files, ListCurrentBlobs(*table, owner_id, file_id));
   const bool is_found = !files.empty();
@@ -74,7 +76,11 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
                                              .conversation = GetFirstVersionId(files.back())});
   }
   AppendPredecessors(*table, files);
-  if (!is_found) files.push_back({.id = file_id});
+  if (is_found) {
+    std::ranges::copy(unfinished_files, std::back_inserter(files));
+  } else {
+    files.push_back({.id = file_id});
+  }
   SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
   return is_found ? Status() : MakeUnknownFileError();
 }
@@ -97,6 +103,7 @@ Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id
 
 Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& owner_id,
                                   const std::string& file_id, const std::string& successor_id) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto unfinished_files, ListLoggedWrites({owner_id}, file_id));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
   if (!table->files.contains(file_id))
     return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
@@ -118,6 +125,11 @@ Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& ow
   });
   if (!successor && successor.error().code == ErrorCode::kNotFound) return make_conflict_error();
   SEQSPLIT_RETURN_IF_ERROR(successor);
+  for (const FileInfo& file : unfinished_files) {
+    if (std::ranges::count(files, file.blob_id, &FileInfo::blob_id) == 0 &&
+        !table->IsObsolete(file))
+      SEQSPLIT_RETURN_IF_ERROR(DeleteBlob(user, file));
+  }
   return ReplaceBlobs(user, files, successor->blob_id);
 }
 

@@ -168,6 +168,17 @@ Status RevisionAllocator::RunCreation(
                      [&](const Lock& lock) { return change(lock.revision, lock.file_id); });
 }
 
+Status RevisionAllocator::CheckCreationIsOpen(const std::string& owner_id,
+                                              const std::string& lock_name,
+                                              const std::string& file_id) {
+  return client_.QueryRegistry([&](const RegistryReader& read_registry) -> Status {
+    OwnerEntry entry =
+        OwnerEntry::ParseValue(ReadExactValue(read_registry, kRevisionKeyPrefix + owner_id));
+    if (entry.locks[ComputeDigest(lock_name)].file_id == file_id) return {};
+    return MakeError(ErrorCode::kNotFound, "A concurrent upload has stored the file {}.", file_id);
+  });
+}
+
 Status RevisionAllocator::RunWithLock(const std::string& owner_id, const std::string& lock_name,
                                       int64_t min_revision, const Lock& request,
                                       const std::function<Status(const Lock&)>& change) {

@@ -28,6 +28,11 @@ class RevisionAllocator {
                      const std::string& variant, const std::string& file_id,
                      const std::function<Status(int64_t, const std::string&)>& change);
 
+  // Fails with kNotFound once an attempt of RunCreation with `file_id` has succeeded, after which
+  // its file can be deleted, or once the lock has another ID.
+  Status CheckCreationIsOpen(const std::string& owner_id, const std::string& lock_name,
+                             const std::string& file_id);
+
  private:
   struct Lock;
   struct OwnerEntry;

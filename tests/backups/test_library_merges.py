@@ -1,5 +1,6 @@
 """What a merge takes of matters, members and partly lost files."""
 
+import shutil
 import signal
 
 import pytest
@@ -68,6 +69,43 @@ def test_deleted_file_returns_in_no_version_of_the_old_cluster(start_cluster, tm
     new.run_command("merge", old.directory)
     (file,) = editor.list_files()
     assert (file["filename"], editor.user.download_file(file["id"])) == ("kept", b"Version 2")
+
+
+def test_shorter_audit_period_of_an_earlier_cluster_is_left_out(start_cluster, tmp_path):
+    def get_period(cluster):
+        return cluster.nodes[0].request_json("/v1/admin/settings")["audit_retention_days"]
+
+    old = start_cluster(name="old", node_count=2)
+    old.run_command("settings", "audit_retention_days=100")
+    old.run_command("backup", "--output", tmp_path / "first.backup")
+    for day_count in (1, 200):
+        old.run_command("settings", f"audit_retention_days={day_count}")
+        old.run_command("backup", "--output", tmp_path / f"{day_count}.backup")
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "first.backup")
+    new.run_command("backup", "--output", tmp_path / "new.backup")
+    new.run_command("merge", tmp_path / "1.backup")
+    assert get_period(new) == 100
+    new.run_command("merge", tmp_path / "200.backup")
+    assert get_period(new) == 200
+    stop_nodes(new)
+    paths = [tmp_path / "new.backup", tmp_path / "1.backup"]
+    assert get_period(start_cluster("--restore", *paths, name="both", node_count=2)) == 100
+
+
+def test_merge_reports_no_loss_of_a_file_that_the_cluster_has_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    editor, node = MatterEditor(LibraryUser(cluster, "Ana")), cluster.nodes[4]
+    # The node has the manifest and lacks a part of about half of these files.
+    file_ids = [editor.upload_file(f"{index}.txt", "Text") for index in range(24)]
+    node.stop(signal.SIGTERM)
+    shutil.copytree(node.data_dir, tmp_path / "store")
+    cluster.start_node(node)
+    for file_id in file_ids:
+        editor.user.delete_file(editor.matter_id, file_id)
+    result = cluster.run_command("merge", tmp_path / "store")
+    assert "left out" not in result.stdout + result.stderr
+    assert editor.list_files() == []
 
 
 def test_survivor_adds_only_whole_files_and_names_the_others(start_cluster, tmp_path):

@@ -1,7 +1,9 @@
 """Reads and changes of the library stay right and available beside other changes and faults."""
 
 import contextlib
+import json
 import os
+import signal
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -47,6 +49,22 @@ def test_overlapping_repeat_of_a_keyed_batch_gets_the_same_batch(cluster):
 
     with ThreadPoolExecutor() as executor:
         assert len({batch["id"] for batch in executor.map(create_batch, cluster.nodes)}) == 1
+
+
+def test_upload_that_overlaps_the_deletion_of_its_equal_file_succeeds(cluster):
+    editor, attributes = create_editor(cluster), json.dumps({"path": "lease.txt"})
+
+    def upload_file(node):
+        return editor.upload_file("lease.txt", "Rent", attributes=attributes, node=node)
+
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(10):
+            file_id = upload_file(cluster.nodes[0])
+            upload = executor.submit(upload_file, cluster.nodes[1])
+            time.sleep(index * 0.0003)
+            editor.user.delete_file(editor.matter_id, file_id)
+            expected_ids = {upload.result()} - {file_id}
+            assert editor.user.list_file_ids(editor.matter_id) == expected_ids
 
 
 def test_complete_search_has_a_version_of_a_file_that_is_replaced_meanwhile(cluster):
@@ -129,6 +147,24 @@ def test_edit_takes_over_the_lock_of_a_crashed_node(start_cluster):
     assert max(durations_s) < 14  # A lock lasts 15 s.
 
 
+def test_waiting_deletions_delay_no_read(start_cluster):
+    cluster = start_cluster()
+    editor, paused_node = create_editor(cluster), cluster.nodes[2]
+    editor.write_checklist("chk_1", "Leases")
+    paused_node.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(12) as executor:
+        try:
+            # The first holds the lock until the lease of the paused node has expired.
+            request = ("DELETE", "/v1/checklists/chk_1", None, editor.matter_id)
+            deletions = [executor.submit(editor.user.open_url, *request) for _ in range(12)]
+            time.sleep(0.2)
+            assert editor.user.list_matter_ids() == {editor.matter_id}
+            assert not any(deletion.done() for deletion in deletions)
+        finally:
+            paused_node.send_signal(signal.SIGCONT)
+    assert [deletion.result().status for deletion in deletions] == [200] * 12
+
+
 @pytest.fixture
 def network():
     """Returns a testbed, its three nodes and an editor."""
@@ -156,6 +192,27 @@ def test_upload_that_a_crash_leaves_unannounced_is_listed_and_stored_once(networ
     (listed,) = wait_until(lambda: editor.list_files(node=nodes[1]), 30)
     assert editor.user.request_json(*request, headers=headers)["id"] == listed["id"]
     assert editor.user.list_file_ids(editor.matter_id) == {listed["id"]}
+
+
+def test_slow_upload_does_not_restore_the_deleted_file_of_its_repeat(network):
+    testbed, nodes, editor = network
+    body, headers = encode_form(os.urandom(6 << 20))
+    request, headers = ("POST", editor.files_path, body), headers | {"Idempotency-Key": "first"}
+
+    def send_first_upload():
+        with testbed.enter_host("node2"):
+            return editor.user.request_json(*request, headers=headers, node=nodes[2])
+
+    testbed.set_link("node2", rate_mbit=10)
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(send_first_upload)
+        wait_until(lambda: count_records(nodes[:2]) > 0)
+        file_id = editor.user.request_json(*request, headers=headers)["id"]
+        editor.user.delete_file(editor.matter_id, file_id)
+        assert not first.done()
+        testbed.set_link("node2", rate_mbit=1000)
+    assert first.result()["id"] == file_id
+    assert [editor.list_files(node=node) for node in nodes] == [[]] * 3
 
 
 def test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed(network):

@@ -65,6 +65,7 @@ class AsioHttpServer final : public HttpServer {
     services_.body_scan_workers.StopThreads();
     services_.library_workers.StopThreads();
     services_.library_write_workers.StopThreads();
+    services_.library_deletion_workers.StopThreads();
     services_.encoder_workers.StopThreads();
     services_.long_text_encoder_workers.StopThreads();
   }

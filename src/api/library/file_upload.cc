@@ -192,16 +192,17 @@ Result<FileInfo> UpdateEqualFile(const LibraryUser& user, Library& library, cons
 }
 
 // Keeps an equal file if its conversion had the same result, and otherwise replaces it. A new file
-// gets the `id` of the upload's, if that is set.
+// gets the `id` of the upload's, if that is set, with `check_id` as in Library::StoreFile.
 ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& library,
-                                    const Upload& upload, const FileText& text) {
+                                    const Upload& upload, const FileText& text,
+                                    const std::function<Status()>& check_id) {
   const LibraryUser user = GetLibraryUser(context);
   FileInfo file = upload.file;
   // The same upload can have ended on another node during the conversion.
   SEQSPLIT_ASSIGN_OR_RETURN(std::optional<FileInfo> stored, FindEqualFile(library, upload));
   if (!stored) {
     upload.key.RecordRequest(file);
-    Result<FileInfo> new_file = library.StoreFile(user, file, upload.bytes, text);
+    Result<FileInfo> new_file = library.StoreFile(user, file, upload.bytes, text, check_id);
     if (new_file && GetPath(*new_file) != GetPath(file)) {
       // A failed attempt has stored the ID's file, and that was moved since.
       file.id = upload.key.GenerateId("file-");
@@ -221,7 +222,11 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
   }
   if (has_same_result) {
     file.id = stored->id;  // This completes a write of it that has not ended.
-    SEQSPLIT_RETURN_IF_ERROR(library.StoreFile(user, file, upload.bytes, text));
+    const auto check_existence = [&]() -> Status {
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(file.owner_id));
+      return table->files.contains(file.id) ? Status() : MakeUnknownFileError();
+    };
+    SEQSPLIT_RETURN_IF_ERROR(library.StoreFile(user, file, upload.bytes, text, check_existence));
     return UpdateEqualFile(user, library, upload, file.id);
   }
   if (file.id == stored->id || file.id.empty()) file.id = upload.key.GenerateId("file-");
@@ -246,14 +251,16 @@ ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Li
             path.is_null() ? upload.key.key_digits + uploaded.uploader_id : ""})
           .dump();
   std::optional<ApiResult<FileInfo>> file;
+  RevisionAllocator& locks = library.GetRevisionAllocator();
   const auto store_file = [&](int64_t revision, const std::string& file_id) -> Status {
     uploaded.id = file_id;
     uploaded.revision = revision;
-    file = StoreConversion(context, library, upload, text);
+    file = StoreConversion(context, library, upload, text, [&] {
+      return locks.CheckCreationIsOpen(uploaded.owner_id, lock_name, file_id);
+    });
     if (*file) return {};
     return MakeError(ErrorCode::kUnavailable, "{}", file->error().message);
   };
-  RevisionAllocator& locks = library.GetRevisionAllocator();
   const Status status =
       locks.RunCreation(uploaded.owner_id, lock_name, uploaded.text_encoding + uploaded.error_code,
                         upload.key.GenerateId("file-"), store_file);
@@ -261,10 +268,32 @@ ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Li
   if (status || !*file) return *std::move(file);
   // The lock was taken over, so the file can have the blob of a repeat, with other attributes.
   SEQSPLIT_RETURN_IF_ERROR(locks.RunExclusively(uploaded.owner_id, lock_name, 0, [&](int64_t) {
-    file = UpdateEqualFile(GetLibraryUser(context), library, upload, (*file)->id);
+    const auto updated = UpdateEqualFile(GetLibraryUser(context), library, upload, (*file)->id);
+    if (updated || updated.error().code != ErrorCode::kNotFound) file = updated;
     return Status();
   }));
   return *std::move(file);
+}
+
+// The deletion of an equal file, or the end of an equal upload, makes an attempt fail with 404.
+ApiResult<FileInfo> StoreConversionWithRetries(const RequestContext& context, Library& library,
+                                               const Upload& upload, const FileText& text) {
+  constexpr int kMaxAttemptCount = 5;
+  if (!IsRepeatable(upload)) return StoreConversion(context, library, upload, text, nullptr);
+  const std::string& owner_id = upload.file.owner_id;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    // `seqsplit sync` deletes its own duplicates.
+    ApiResult<FileInfo> file = upload.sync_source.is_null()
+                                   ? StoreConversionExclusively(context, library, upload, text)
+                                   : StoreConversion(context, library, upload, text, nullptr);
+    if (file || file.error().status != 404) return file;
+    if (!IsMatterPrincipal(owner_id)) continue;
+    SEQSPLIT_RETURN_IF_ERROR(
+        library.CheckAccess(GetLibraryUser(context), owner_id, MatterRole::kEdit));
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "An equal file was deleted during each of {} attempts. Repeat the upload.",
+                   kMaxAttemptCount);
 }
 
 // Sets the error of `file` if its contents are the cause of a failure.
@@ -328,7 +357,9 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
     if (!stored || NeedsConversion(*stored, upload)) return std::nullopt;
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_unfinished, library.IsBeingWritten(*stored));
     if (is_unfinished) return std::nullopt;
-    return UpdateEqualFile(user, library, upload, stored->id);
+    Result<FileInfo> updated = UpdateEqualFile(user, library, upload, stored->id);
+    if (!updated && updated.error().code == ErrorCode::kNotFound) return std::nullopt;
+    return updated;
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::optional<FileInfo> equal_file,
                                co_await RunLibraryWrite(context, parse_upload));
@@ -341,10 +372,7 @@ Awaitable<ApiResult<FileInfo>> StoreUpload(RequestContext& context, std::string 
   co_return co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<FileInfo> {
     FileText text;
     if (!document.text.empty()) text = {std::move(document.text), std::move(document.warnings)};
-    // `seqsplit sync` deletes its own duplicates.
-    if (!IsRepeatable(upload) || !upload.sync_source.is_null())
-      return StoreConversion(context, library, upload, text);
-    return StoreConversionExclusively(context, library, upload, text);
+    return StoreConversionWithRetries(context, library, upload, text);
   });
 }
 

@@ -11,14 +11,10 @@
 namespace seqsplit {
 namespace {
 
-RouteResult RunLibraryHandler(LibraryHandler handler, RequestContext& context) {
-  co_return co_await RunOnLibrary(context,
-                                  [&](Library& library) { return handler(context, library); });
-}
-
-RouteResult RunLibraryWriteHandler(LibraryHandler handler, RequestContext& context) {
-  co_return co_await RunLibraryWrite(context,
-                                     [&](Library& library) { return handler(context, library); });
+RouteResult RunLibraryHandler(WorkerPool ApiServices::* pool, LibraryHandler handler,
+                              RequestContext& context) {
+  co_return co_await RunOnLibraryPool(context.services.*pool, context,
+                                      [&](Library& library) { return handler(context, library); });
 }
 
 Status OpenFile(const RequestContext& context, Library& library, const FileInfo& file) {
@@ -99,13 +95,18 @@ MatterRole GetRequiredRole(const HttpRequest& request) {
 
 Route BuildLibraryWriteRoute(std::string method, std::string path_pattern, LibraryHandler handler) {
   return {std::move(method), std::move(path_pattern), Access::kUser,
-          std::bind_front(RunLibraryWriteHandler, handler)};
+          std::bind_front(RunLibraryHandler, &ApiServices::library_write_workers, handler)};
+}
+
+Route BuildLibraryDeletionRoute(std::string path_pattern, LibraryHandler handler) {
+  return {"DELETE", std::move(path_pattern), Access::kUser,
+          std::bind_front(RunLibraryHandler, &ApiServices::library_deletion_workers, handler)};
 }
 
 Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHandler handler,
                         Access access) {
   return {std::move(method), std::move(path_pattern), access,
-          std::bind_front(RunLibraryHandler, handler)};
+          std::bind_front(RunLibraryHandler, &ApiServices::library_workers, handler)};
 }
 
 Awaitable<ApiStatus> OpenNamedMatters(RequestContext& context) {

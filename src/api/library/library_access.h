@@ -34,10 +34,19 @@ auto RunLibraryWrite(const RequestContext& context, Function function) {
   return RunOnLibraryPool(context.services.library_write_workers, context, std::move(function));
 }
 
+// The same for a deletion that takes a lock. It waits for a running edit or a crashed node, so it
+// must not hold a thread that a question needs either.
+template <typename Function>
+auto RunLibraryDeletion(const RequestContext& context, Function function) {
+  return RunOnLibraryPool(context.services.library_deletion_workers, context, std::move(function));
+}
+
 using LibraryHandler = ApiResult<HttpResponse> (*)(RequestContext&, Library&);
 
-// These return a route whose whole handler runs in RunLibraryWrite or in RunOnLibrary.
+// These return a route whose whole handler runs in RunLibraryWrite, RunLibraryDeletion or
+// RunOnLibrary.
 Route BuildLibraryWriteRoute(std::string method, std::string path_pattern, LibraryHandler handler);
+Route BuildLibraryDeletionRoute(std::string path_pattern, LibraryHandler handler);
 Route BuildLibraryRoute(std::string method, std::string path_pattern, LibraryHandler handler,
                         Access access = Access::kUser);
 

@@ -209,7 +209,7 @@ std::vector<Route> BuildMatterFileRoutes() {
           BuildLibraryRoute("GET", files, ListMatterFiles),
           BuildLibraryRoute("GET", files + "/{child_id}", RetrieveMatterFile),
           BuildLibraryWriteRoute("POST", files + "/{child_id}", UpdateMatterFile),
-          BuildLibraryRoute("DELETE", files + "/{child_id}", DeleteMatterFile),
+          BuildLibraryDeletionRoute(files + "/{child_id}", DeleteMatterFile),
           {"GET", files + "/{child_id}/content", Access::kUser, SendMatterFileText},
           {"POST", batches, Access::kUser, CreateBatch},
           BuildLibraryRoute("GET", batches + "/{child_id}", RetrieveBatch),

@@ -68,10 +68,10 @@ Awaitable<void> RunReviewCleanup(ApiServices& services) {
     co_await timer.async_wait(boost::asio::use_awaitable);
     const auto period =
         std::chrono::floor<milliseconds>(services.cluster.GetSettings()->GetRetentionPeriod());
-    const milliseconds delay = std::min(period / kPassesPerRetentionPeriod, max_delay);
-    if (!services.settings.library || period.count() == 0 ||
-        std::chrono::abs(Clock::now() - pass_time) < delay)
-      continue;
+    // With an unlimited period, a pass still finds the obsolete files that a restart has left.
+    const milliseconds delay =
+        period.count() == 0 ? max_delay : std::min(period / kPassesPerRetentionPeriod, max_delay);
+    if (!services.settings.library || std::chrono::abs(Clock::now() - pass_time) < delay) continue;
     const bool is_complete = co_await DeleteAllExpiredReviews(services, period, observation_times);
     max_delay = is_complete ? kMaxPassInterval : kMaxRetryDelay;
     pass_time = Clock::now();

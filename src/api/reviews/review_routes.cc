@@ -352,7 +352,7 @@ ApiResult<HttpResponse> ExportReview(RequestContext& context, Library& /*library
 // The deletion of the records ends every run and fails every later one, so it comes last.
 RouteResult DeleteReview(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string id, SelectId(context, "rev_"));
-  const Status status = co_await RunOnLibrary(
+  const Status status = co_await RunLibraryDeletion(
       context, [&](Library&) { return OpenStore(context).DeleteDefinition(kReviewPurpose, id); });
   if (!status) co_return std::unexpected(status.error());
   json reply = {{"unreached_nodes", json::array()}};
@@ -409,7 +409,7 @@ std::vector<Route> BuildReviewRoutes() {
           BuildLibraryRoute("GET", "/v1/checklists", ListChecklists),
           BuildLibraryWriteRoute("POST", "/v1/checklists", WriteChecklist),
           BuildLibraryWriteRoute("PUT", "/v1/checklists/{id}", WriteChecklist),
-          BuildLibraryRoute("DELETE", "/v1/checklists/{id}", DeleteChecklist)};
+          BuildLibraryDeletionRoute("/v1/checklists/{id}", DeleteChecklist)};
 }
 
 }  // namespace seqsplit

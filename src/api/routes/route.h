@@ -101,6 +101,7 @@ struct ApiServices {
   WorkerPool long_text_encoder_workers;
   WorkerPool library_workers{16};  // For calls of the Library, which wait for other nodes.
   WorkerPool library_write_workers{16};
+  WorkerPool library_deletion_workers{16};
 };
 
 // What decides the admission of a request, from its parsed body.

@@ -109,6 +109,13 @@ Status CatalogChange::PollOrder() {
       StartConfirmation();
       return {};
     }
+    // Later changes can have displaced its ID, and a second proposal would then undo them.
+    const std::optional<uint64_t> slot = std::exchange(proposal_slot_, std::nullopt);
+    if (slot && context_.storage_set.GetSlot() - *slot > kMaxRecentChangeCount) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "This node has missed the result of over {} concurrent changes.",
+                       kMaxRecentChangeCount);
+    }
   }
 }
 
@@ -150,6 +157,7 @@ Result<wire::Decision> CatalogChange::BuildDecision() {
     auto& change_ids = *next.mutable_recent_change_ids();
     if (change_ids.size() >= kMaxRecentChangeCount) change_ids.erase(change_ids.begin());
     change_ids.Add(change_id_);
+    proposal_slot_ = current.slot();
   }
   was_proposed_ = true;
   return decision;

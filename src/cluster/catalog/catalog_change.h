@@ -57,6 +57,7 @@ class CatalogChange {
   Phase phase_ = Phase::kSync;
   std::unique_ptr<QuorumRound> round_;
   std::optional<PaxosProposer> proposer_;
+  std::optional<uint64_t> proposal_slot_;  // Set once `proposer_` has proposed `change_`.
   std::optional<RemovalCheck> removal_check_;
   PreparedChange change_;
   std::set<NodeId> removed_nodes_;

@@ -82,6 +82,61 @@ TEST(CatalogChangeTest, ConcurrentOrderedChangesAreEachAppliedOnce) {
   EXPECT_THAT(ReadRegistry(cluster, 0, "key/"), SizeIs(20));
 }
 
+ChangeRegistryCall MakeOrderedWrite(const std::string& key, const std::string& value) {
+  return MakeCall("", {.writes = {{key, value}}, .is_ordered = true, .awaits_leases = false});
+}
+
+TEST(CatalogChangeTest, ProposerThatMissesManySlotsDoesNotApplyItsChangeAgain) {
+  for (const int missed_slot_count : {10, 63, 64, 65, 100}) {
+    TestCluster cluster(3);
+    cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {
+      return message.quorum_reply().acceptor().has_accepted();
+    };
+    const CallId call_id = cluster.StartCall(0, MakeOrderedWrite("key/a", "first"));
+    cluster.DeliverAll();
+    cluster.drops_message = [](int sender, int receiver, const auto&) {
+      return (sender == 0) != (receiver == 0);
+    };
+    // The first of these calls also completes the accepted change.
+    for (int index = 1; index < missed_slot_count; ++index)
+      ASSERT_FALSE(GetErrorCode(cluster.Call(1, MakeOrderedWrite("key/a", "later"))));
+    cluster.drops_message = [](int, int, const auto&) { return false; };
+    const ClientEvent event = cluster.WaitForEvent(call_id);
+    if (missed_slot_count <= 64) {
+      EXPECT_FALSE(GetErrorCode(event)) << missed_slot_count;
+    } else if (const auto* failed = std::get_if<CallFailed>(&event)) {
+      EXPECT_TRUE(failed->error.message.ends_with(kUnconfirmedSuffix));
+    }
+    EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), ElementsAre(testing::Pair("key/a", "later")))
+        << missed_slot_count;
+  }
+}
+
+TEST(CatalogChangeTest, SlowProposerGetsASlotWhileAnotherProposesContinuously) {
+  TestCluster cluster(3);
+  // Node 1 starts a change whenever node 0 has sent a prepare request, and wins that slot.
+  bool has_prepared = false;
+  cluster.drops_message = [&](int sender, int, const wire::ReplicationMessage& message) {
+    const wire::QuorumRequest& request = message.quorum_request();
+    if (sender != 0 || !request.has_ballot() || request.has_decision()) return false;
+    has_prepared = cluster.GetNode(0).is_paused = true;
+    return false;
+  };
+  cluster.StartCall(0, MakeOrderedWrite("key/slow", "1"));
+  int lost_slot_count = 0;
+  for (; lost_slot_count < 20; ++lost_slot_count) {
+    cluster.DeliverAll();
+    if (!std::exchange(has_prepared, false)) break;
+    cluster.StartCall(1, MakeOrderedWrite("key/fast", "1"));
+    cluster.DeliverAll();
+    cluster.GetNode(0).is_paused = false;
+  }
+  EXPECT_LE(lost_slot_count, 7);
+  cluster.drops_message = [](int, int, const auto&) { return false; };
+  cluster.RunFor(1s);
+  EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), SizeIs(2));
+}
+
 TEST(CatalogChangeTest, AcceptedDecisionOfACrashedProposerIsCompleted) {
   TestCluster cluster(3);
   cluster.drops_message = [](int, int, const wire::ReplicationMessage& message) {

@@ -274,7 +274,7 @@ wire::StoreStatus CatalogSync::BuildStatus(bool includes_unix_time) const {
 
 // A store that has every write of its node lacks only the copies of retired nodes. A restored peer
 // shows that every other node has replaced those, so two show that all have.
-bool CatalogSync::CanSkipRestoration() const {
+bool CatalogSync::HasJoinedDuringOutage() const {
   const std::set<NodeId>& members = context_.storage_set.GetMembers();
   const wire::StorageNode* entry =
       FindStorageNode(context_.storage_set.GetConfiguration().nodes(), context_.view.self);
@@ -286,7 +286,26 @@ bool CatalogSync::CanSkipRestoration() const {
          std::ranges::count_if(members, is_restored) >= 2;
 }
 
+// A list of files tolerates more missing stores in a larger cluster, so the files of the smaller
+// one need their third copies first.
+bool CatalogSync::CanSkipRestoration() const {
+  const StorageSet& storage_set = context_.storage_set;
+  std::set<NodeId> earlier_members = storage_set.GetMembers();
+  std::erase_if(earlier_members, [&](const NodeId& node) {
+    return context_.view.IsReachable(node) && !context_.directory.IsRestored(node);
+  });
+  return HasJoinedDuringOutage() && storage_set.GetBlobCommitMachineCount(earlier_members) ==
+                                        storage_set.GetBlobCommitMachineCount();
+}
+
 bool CatalogSync::IsExemptFromRestoration(const NodeId& node) const {
+  // Each record of a single absent member has another holder, which repairs it.
+  const auto is_only_absent = [&](const NodeId& member) {
+    return context_.view.IsReachable(member) == (member != node);
+  };
+  if (std::ranges::all_of(context_.storage_set.GetMembers(), is_only_absent) &&
+      HasJoinedDuringOutage())
+    return true;
   const wire::Handover* handover = context_.storage_set.FindHandover();
   return handover != nullptr && context_.store.GetVoterState().was_restored_before_handover() &&
          !context_.store.GetStatus().state().is_copy() && !context_.view.IsReachable(node) &&
@@ -303,8 +322,9 @@ void CatalogSync::UpdateRestoredState() {
     return context_.store.MarkRestored();
   }
   bool has_storage_peer = false;
-  bool have_all_answered = std::ranges::all_of(
-      members, [&](const NodeId& node) { return context_.view.nodes.contains(node); });
+  bool have_all_answered = std::ranges::all_of(members, [&](const NodeId& node) {
+    return context_.view.nodes.contains(node) || IsExemptFromRestoration(node);
+  });
   bool have_all_repaired = true;
   for (const auto& [node, peer] : peers_) {
     const bool is_member = members.contains(node) && !IsExemptFromRestoration(node);

@@ -94,6 +94,8 @@ class CatalogSync {
                           wire::SyncReply& reply);
   void CompleteExchange(Peer& peer, const wire::SyncReply& first_reply);
   void MergeStatus(const NodeId& node, const wire::StoreStatus& status);
+  // True if this store is new, a member is unreachable, and no removal awaits its repairs.
+  bool HasJoinedDuringOutage() const;
   // True if the two rounds cannot end now, and this store does not need them.
   bool CanSkipRestoration() const;
   // True if `node` is unreachable, and can have no copy that this store's restoration waits for.

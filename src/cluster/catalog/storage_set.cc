@@ -128,8 +128,8 @@ int StorageSet::CountMachines(const std::set<NodeId>& present) const {
   return static_cast<int>(machines.size());
 }
 
-int StorageSet::GetBlobCommitMachineCount() const {
-  return CountMachines(members_) >= 2 * kReplicaCount - 1 ? kReplicaCount : kCommitMachineCount;
+int StorageSet::GetBlobCommitMachineCount(const std::set<NodeId>& members) const {
+  return CountMachines(members) >= 2 * kReplicaCount - 1 ? kReplicaCount : kCommitMachineCount;
 }
 
 }  // namespace seqsplit

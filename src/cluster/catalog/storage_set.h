@@ -59,7 +59,8 @@ class StorageSet {
   // Returns the number of machines that must have a record of a blob principal before it is
   // confirmed: three if every majority has that many, and otherwise two. A list of such records is
   // complete if fewer stores are missing.
-  int GetBlobCommitMachineCount() const;
+  int GetBlobCommitMachineCount() const { return GetBlobCommitMachineCount(members_); }
+  int GetBlobCommitMachineCount(const std::set<NodeId>& members) const;
 
   // A hash of the nodes whose copies are gone: they were removed, or became `--lend-only` members
   // in a release up to 0.2.4.

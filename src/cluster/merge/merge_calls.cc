@@ -144,8 +144,10 @@ Result<PreparedChange> MergeCalls::PrepareEntries(const MergeRequest& request) c
   const std::string own_prefix =
       fmt::format("{}{:016x}/", kPredecessorKeyPrefix,
                   context_.storage_set.GetConfiguration().identity().cluster_id());
-  const auto is_own_token = [&](const auto& entry) { return entry.key().starts_with(own_prefix); };
-  change.entries.erase(std::remove_if(change.entries.begin(), change.entries.end(), is_own_token),
+  const auto is_omitted = [&](const auto& entry) {
+    return entry.key().starts_with(own_prefix) || ShortensAuditRetention(context_.catalog, entry);
+  };
+  change.entries.erase(std::remove_if(change.entries.begin(), change.entries.end(), is_omitted),
                        change.entries.end());
   for (wire::CatalogEntry& entry : change.entries) {
     change.is_ordered |= entry.kind() == wire::CatalogEntry::REGISTRY;

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/audit_keys.h"
+#include "cluster/cluster_settings.h"
 #include "cluster/library_keys.h"
 
 namespace seqsplit {
@@ -172,11 +173,24 @@ Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch,
                    "a backup of this cluster to `seqsplit init --restore`.");
 }
 
+bool ShortensAuditRetention(const Catalog& catalog, const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::REGISTRY || entry.key() != kAuditRetentionSettingKey)
+    return false;
+  const wire::CatalogEntry* held = catalog.Find(entry.kind(), entry.key());
+  const Duration held_period = held != nullptr ? DecodeRetentionPeriod(held->value())
+                                               : std::chrono::days(kDefaultAuditRetentionDays);
+  const Duration period = DecodeRetentionPeriod(entry.value());
+  return period != Duration() && (held_period == Duration() || period < held_period);
+}
+
 Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
   const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch);
+  const bool has_later_input = version_limit && *version_limit < FindRestoreVersion(catalog);
   Catalog::Entries entries;
   for (wire::CatalogEntry entry : batch.entries()) {
-    if (!IsMerged(catalog, entry) || IsFileDeletedLater(catalog, batch, entry.key())) continue;
+    if (!IsMerged(catalog, entry) || IsFileDeletedLater(catalog, batch, entry.key()) ||
+        (has_later_input && ShortensAuditRetention(catalog, entry)))
+      continue;
     if (version_limit) ApplyVersionLimit(*version_limit, entry);
     entries.Add(std::move(entry));
   }

@@ -56,6 +56,10 @@ std::optional<int64_t> FindVersionLimit(const Catalog& catalog, const wire::Merg
 // later epoch that the `recover` command of a release up to 0.2.4 started.
 Status CheckSourceIsNotLater(const Catalog& catalog, uint32_t epoch, const wire::MergeBatch& batch);
 
+// True if `entry` sets a shorter period for the audit log than `catalog` has. That would also erase
+// entries of a cluster which never had it, so only a restore takes it, from its latest cluster.
+bool ShortensAuditRetention(const Catalog& catalog, const wire::CatalogEntry& entry);
+
 // Returns the entries of `batch` to merge into `catalog`: those about people, settings and records,
 // and none about nodes, secrets or the model. BuildMergedEntries adds the rules for API keys.
 Catalog::Entries SelectMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch);

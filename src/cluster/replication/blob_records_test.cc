@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/audit_keys.h"
 #include "cluster/library_keys.h"
 #include "cluster/replication/test_cluster.h"
 
@@ -48,6 +49,56 @@ TEST(BlobRecordsTest, PartIsNotConfirmedOnOneMachine) {
   const CallId call_id = cluster.StartCall(0, StoreBlobCall{BuildPart(cluster, "vs_1", "a")});
   cluster.RunFor(20s);
   EXPECT_EQ(GetErrorCode(cluster.WaitForEvent(call_id)), ErrorCode::kUnavailable);
+}
+
+TEST(BlobRecordsTest, ListAwaitsTheThirdCopiesAfterJoinsWithANodeOff) {
+  for (const bool has_repaired : {false, true}) {
+    TestCluster cluster(3);
+    cluster.Crash(2);
+    const std::string id = StorePart(cluster, "vs_1", "a");
+    if (!has_repaired) cluster.stalled_lanes = {Lane::kRepair};
+    for (int count = 0; count < 2; ++count) {
+      cluster.AddNode(0);
+      cluster.RunFor(15s);
+    }
+    ASSERT_THAT(cluster.ListHolders(id), SizeIs(has_repaired ? 3 : 2));
+    EXPECT_EQ(cluster.GetReplication(4).DescribeStatus()["is_restored"], has_repaired);
+    cluster.Start(2);
+    cluster.RunFor(3s);
+    for (const int index : {0, 1}) cluster.Crash(index);
+    cluster.stalled_lanes.clear();
+    cluster.RunFor(5s);
+    const auto listed =
+        std::get<RecordsListed>(cluster.Call(2, ListRecordsCall{GetBlobPrincipal("vs_1")}));
+    EXPECT_EQ(listed.missing_nodes.empty(), has_repaired);
+    EXPECT_THAT(listed.records, SizeIs(has_repaired ? 1 : 0));
+  }
+}
+
+TEST(BlobRecordsTest, AuditSegmentOutlastsAPeriodThatGrewWhileItsHoldersWereCutOff) {
+  TestCluster cluster(7);
+  const auto set_period = [&](int index, const char* day_count) {
+    const WriteRegistryCall call{std::string(kAuditRetentionSettingKey), day_count};
+    ASSERT_EQ(GetErrorCode(cluster.Call(index, call)), std::nullopt);
+  };
+  set_period(0, "1");
+  const std::string id = StorePart(cluster, GetPrincipalOwner(kAuditPrincipal), "audit");
+  std::vector<int> sides(7, 0);
+  for (const int holder : cluster.ListHolders(id)) sides[holder] = 1;
+  const int other_index = static_cast<int>(std::ranges::find(sides, 0) - sides.begin());
+  const auto advance_clocks = [&](std::chrono::milliseconds duration) {
+    cluster.unix_ms += duration.count();
+    for (int index = 0; index < 7; ++index) cluster.GetNode(index).monotonic_clock_lag -= duration;
+    cluster.RunFor(10s);
+  };
+  cluster.Partition(sides);
+  set_period(other_index, "10");
+  advance_clocks(std::chrono::days(2));
+  cluster.Partition(std::vector<int>(7, 0));
+  cluster.RunFor(10s);
+  EXPECT_THAT(cluster.ListHolders(id), SizeIs(3));
+  advance_clocks(std::chrono::days(9));
+  EXPECT_THAT(cluster.ListHolders(id), IsEmpty());
 }
 
 TEST(BlobRecordsTest, PartsAndTheirMarkersOutlastTheRetentionPeriod) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "cluster/audit_keys.h"
 #include "cluster/library_keys.h"
 #include "cluster/replication/copy_transfer.h"
 #include "cluster/replication/key_quorum.h"
@@ -543,7 +544,7 @@ void Replica::RetryFailedErasures() {
   }
 }
 
-void Replica::EraseExpiredRecords() {
+void Replica::EraseExpiredRecords(bool has_lease) {
   std::vector<std::string> expired_ids = FindExpiredIds(records_, context_.clock, expiry_cursor_);
   std::ranges::move(FindExpiredIds(released_summaries_, context_.clock, released_expiry_cursor_),
                     std::back_inserter(expired_ids));
@@ -554,8 +555,10 @@ void Replica::EraseExpiredRecords() {
   }
   temporary_expiry_cursor_ = id == temporary_ids_.end() ? "" : *id;
   for (const std::string& response_id : expired_ids) {
-    if (const auto found = records_.Find(response_id))
+    if (const auto found = records_.Find(response_id)) {
+      if (!has_lease && found->metadata().principal() == kAuditPrincipal) continue;
       EraseExpiredContext(context_, found->metadata());
+    }
     Erase(response_id);
   }
 }

@@ -55,8 +55,9 @@ class Replica {
   void Erase(const std::string& response_id);
   void RetryFailedErasures();
 
-  // Erases a bounded number of expired copies.
-  void EraseExpiredRecords();
+  // Erases a bounded number of expired copies. Segments of the audit log need `has_lease`, because
+  // a longer period applies to existing ones too, and this node can have missed it.
+  void EraseExpiredRecords(bool has_lease);
 
   const SummaryIndex& GetRecords() const { return records_; }
   const SummaryIndex& GetReleasedSummaries() const { return released_summaries_; }

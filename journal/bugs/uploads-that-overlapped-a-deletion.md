@@ -1,0 +1,16 @@
+# An upload that overlapped a deletion undid it, or got 404
+
+**Found by** a developer, by reading, and then by the load tester on a slow link.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An upload or attachment through a slow node is repeated on another, and the file is deleted. The first attempt ends, and the ID is back for good | All attempts write one ID, and a deletion marked only blobs with a manifest | A deletion or replacement also marks the logged writes of its file. Such a write succeeds, as if it had preceded the deletion. An attempt that logs its write later finds its lock released, and starts again |
+| An upload got 404 while its equal file was deleted | It updated the equal file that it had listed | It stores a new file |
+
+**Wrong guess.** A paused first node does not show the first case: it loses its lease, and its attempt fails. The test needs a slow link.
+
+**Not reproduced.** A dead node's logged attribute update was suspected to keep a replaced file's bytes. `HasLoggedWrite` has ignored updates since [their lines have a prefix](repeats-reverted-attributes.md). A node of 0.3.0 writes none, so its update delays that erasure until it returns or is removed.
+
+**Cost.** One read of the node's own registry for each deletion and each upload with a path or a key.
+
+**Tests.** `test_slow_upload_does_not_restore_the_deleted_file_of_its_repeat` and `test_upload_that_overlaps_the_deletion_of_its_equal_file_succeeds`.

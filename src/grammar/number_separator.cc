@@ -1,6 +1,7 @@
 #include "grammar/number_separator.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <utility>
@@ -131,6 +132,46 @@ bool IsIdentifierOrDollarAmount(std::string_view before, std::string_view after)
           StartsWithAsciiDigit(after.substr(1)));
 }
 
+// Returns whether `prompt` has a number such as 12.500,00 or 1.250.000, or an amount such as
+// 80,50 € or 1.250 €.
+bool UsesPointGroups(std::string_view prompt) {
+  return std::ranges::any_of(ListNumbers(prompt), [&](std::string_view number) {
+    if (IsInDelimitedRow(prompt, number)) return false;
+    if (HasPointGroups(number))
+      return number.find('.') != number.find_last_of(",.") || IsEuroAmount(prompt, number);
+    return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
+  });
+}
+
+// Returns views of the numbers in `text` whose points can separate groups. Either their form shows
+// it, as for 1.975,50, or their sentence is in a language with a decimal comma, as for "1.250 m²".
+std::vector<std::string_view> ListContinuableNumbers(std::string_view text) {
+  std::vector<std::string_view> numbers = ListNumbers(text);
+  // Swiss German has a decimal point, and so has Mexican Spanish, as in 1,250.75.
+  const bool has_decimal_points =
+      text.contains("CHF") || std::ranges::any_of(numbers, [&](std::string_view number) {
+        const size_t offset = number.find('.');
+        return offset != std::string_view::npos && offset > kGroupDigitCount &&
+               number[offset - kGroupDigitCount - 1] == ',' && !IsInDelimitedRow(text, number);
+      });
+  std::erase_if(numbers, [&](std::string_view number) {
+    const std::string_view before(text.begin(), number.begin()), after(number.end(), text.end());
+    if (!HasPointGroups(number) || IsInDelimitedRow(text, number) || after.starts_with('%') ||
+        after.starts_with(" %") || after.starts_with("\u00A0%"))
+      return true;
+    if (IsEuroAmount(text, number) && number.find('.') != number.find_last_of(",.")) return false;
+    const bool has_several_points = number.find('.') != number.rfind('.');
+    // "4.125,36" can be the first two fields of a row or an array.
+    const bool can_be_fields =
+        !has_several_points && (before.empty() || std::string_view("\n[(").contains(before.back()));
+    if (number.contains(',') && !can_be_fields) return false;
+    // Without a currency or decimals, several points can be those of an identifier or an address.
+    return has_several_points || has_decimal_points || IsIdentifierOrDollarAmount(before, after) ||
+           !IsInDecimalCommaLanguage(FindSentence(text, number));
+  });
+  return numbers;
+}
+
 // `number` is a view of `prompt`, and has a "," or "." at `offset`.
 bool IsGroupSeparator(std::string_view prompt, std::string_view number, size_t offset,
                       bool uses_point_groups) {
@@ -152,7 +193,7 @@ std::optional<bool> IsDecimalInPrompt(std::string_view prompt, std::string_view 
   const bool uses_point_groups = UsesPointGroups(prompt);
   std::set<std::string_view> grouped_numbers;
   if (rule_version >= 2 && separator == '.') {
-    for (const std::string_view number : ListPointGroupedNumbers(prompt))
+    for (const std::string_view number : ListContinuableNumbers(prompt))
       grouped_numbers.insert(number);
   }
   for (const std::string_view number : ListNumbers(prompt)) {
@@ -205,50 +246,23 @@ bool IsIdentifierInPrompt(std::string_view prompt, std::string_view digits, char
 
 }  // namespace
 
-bool UsesPointGroups(std::string_view prompt) {
-  return std::ranges::any_of(ListNumbers(prompt), [&](std::string_view number) {
-    if (IsInDelimitedRow(prompt, number)) return false;
-    if (HasPointGroups(number))
-      return number.find('.') != number.find_last_of(",.") || IsEuroAmount(prompt, number);
-    return number.size() > 3 && number[number.size() - 3] == ',' && IsEuroAmount(prompt, number);
-  });
-}
-
-std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text) {
-  std::vector<std::string_view> numbers = ListNumbers(text);
-  // Swiss German has a decimal point, and so has Mexican Spanish, as in 1,250.75.
-  const bool has_decimal_points =
-      text.contains("CHF") || std::ranges::any_of(numbers, [&](std::string_view number) {
-        const size_t offset = number.find('.');
-        return offset != std::string_view::npos && offset > kGroupDigitCount &&
-               number[offset - kGroupDigitCount - 1] == ',' && !IsInDelimitedRow(text, number);
-      });
-  std::erase_if(numbers, [&](std::string_view number) {
-    const std::string_view before(text.begin(), number.begin()), after(number.end(), text.end());
-    if (!HasPointGroups(number) || IsInDelimitedRow(text, number) || after.starts_with('%') ||
-        after.starts_with(" %") || after.starts_with("\u00A0%"))
-      return true;
-    if (IsEuroAmount(text, number) && number.find('.') != number.find_last_of(",.")) return false;
-    const bool has_several_points = number.find('.') != number.rfind('.');
-    // "4.125,36" can be the first two fields of a row or an array.
-    const bool can_be_fields =
-        !has_several_points && (before.empty() || std::string_view("\n[(").contains(before.back()));
-    if (number.contains(',') && !can_be_fields) return false;
-    // Without a currency or decimals, several points can be those of an identifier or an address.
-    return has_several_points || has_decimal_points || IsIdentifierOrDollarAmount(before, after) ||
-           !IsInDecimalCommaLanguage(FindSentence(text, number));
-  });
-  return numbers;
-}
-
-bool HasPointGroupedAmount(std::string_view text) {
-  bool has_point = false, has_decimal_comma = false;
+std::vector<PointGroupedNumber> ListPointGroupedNumbers(std::string_view text) {
+  std::vector<PointGroupedNumber> numbers;
   for (const std::string_view number : ListNumbers(text)) {
-    if (!IsEuroAmount(text, number) || IsInDelimitedRow(text, number)) continue;
-    has_point |= HasPointGroups(number);
-    has_decimal_comma |= number.size() > 3 && number[number.size() - 3] == ',';
+    if (!HasPointGroups(number) || IsInDelimitedRow(text, number)) continue;
+    const std::string_view before(text.begin(), number.begin()), after(number.end(), text.end());
+    const bool is_ambiguous = number.find('.') == number.find_last_of(",.");
+    const bool has_unit =
+        IsEuroAmount(text, number) ||
+        std::ranges::any_of(std::array{"m²", " m²", "\u00A0m²", " m^2"},
+                            [&](std::string_view unit) { return after.starts_with(unit); });
+    // "4.125,36" can be the first two fields of a row or an array, and "1.234.567" an identifier.
+    const bool can_be_fields = number.find('.') == number.rfind('.') &&
+                               (before.empty() || std::string_view("\n[(").contains(before.back()));
+    if (has_unit || (number.contains(',') && !can_be_fields))
+      numbers.push_back({number, is_ambiguous});
   }
-  return (has_point && has_decimal_comma) || !ListPointGroupedNumbers(text).empty();
+  return numbers;
 }
 
 bool IsNumberTerminator(std::string_view digits, std::string_view token, std::string_view prompt,

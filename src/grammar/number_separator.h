@@ -7,26 +7,25 @@
 
 namespace seqsplit {
 
-// A stored response depends on every result of these functions, so each change adds a version:
+// A stored response depends on every result of the last two functions, so a change adds a version:
 //   0  Release 0.3.0. It also replaces allowed tokens; see ListNumberCompletions.
 //   1  Replaces only rejected tokens, and distinguishes the fields of a CSV row from digit groups.
-//   2  Also continues the numbers of ListPointGroupedNumbers.
+//   2  Also lets the model continue a number such as "1.250" in a language with a decimal comma.
 inline constexpr int kNumberRuleVersion = 2;
 
 inline bool StartsWithAsciiDigit(std::string_view text) {
   return !text.empty() && text[0] >= '0' && text[0] <= '9';
 }
 
-// Returns whether `prompt` has a number such as 12.500,00 or 1.250.000, or an amount such as
-// 80,50 € or 1.250 €.
-bool UsesPointGroups(std::string_view prompt);
+struct PointGroupedNumber {
+  std::string_view text;
+  bool is_ambiguous = false;  // Its only separator can also be a decimal point.
+};
 
-// Returns views of the numbers in `text` whose points separate groups. Either their form shows it,
-// as for 1.975,50, or their sentence is in a language with a decimal comma, as for "1.250 m²".
-std::vector<std::string_view> ListPointGroupedNumbers(std::string_view text);
-
-// Returns whether `text` has such a number, or amounts such as both "1.250 €" and "80,50 €".
-bool HasPointGroupedAmount(std::string_view text);
+// Returns the numbers of `text` whose form shows that their points separate groups, such as
+// 1.975,50, and the ambiguous ones in euros or square metres, such as "1.250 €". It decides only
+// what a prompt states, so a change needs no version.
+std::vector<PointGroupedNumber> ListPointGroupedNumbers(std::string_view text);
 
 // A response ends with `digits`, and its grammar has rejected `token`. Returns whether a further
 // digit would change the number that the model was writing: true for the "." of 975.50 and the "-"

@@ -74,11 +74,12 @@ LabelledRequests FindLabelledRequests(std::string_view text) {
 }
 
 std::string_view RemoveFormatInstruction(std::string_view message) {
-  const size_t offset = message.rfind(kFormatInstructionOpening);
-  const bool is_last_line =
-      offset != std::string_view::npos &&
-      !message.substr(offset + kFormatInstructionOpening.size()).contains('\n');
-  return is_last_line ? message.substr(0, offset) : message;
+  for (const std::string_view opening : {kFormatInstructionOpening, kNumberValuesOpening}) {
+    const size_t offset = message.rfind(opening);
+    if (offset != std::string_view::npos && !message.substr(offset + opening.size()).contains('\n'))
+      return message.substr(0, offset);
+  }
+  return message;
 }
 
 std::vector<TextPattern::Match> FindDocumentLabels(std::string_view text) {

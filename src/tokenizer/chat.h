@@ -32,6 +32,8 @@ struct ChatMessage {
 // The start of ChatOptions::format_instruction, whose rest has no line break.
 inline constexpr std::string_view kFormatInstructionOpening =
     "\n\nFormat the answer as JSON, with ";
+// Its start if it only states the values of numbers for tools, as in "(Numbers: 1.975,50 = …)".
+inline constexpr std::string_view kNumberValuesOpening = "\n\n(Numbers: ";
 
 struct ChatOptions {
   // The time that a template prints. It is formatted as UTC, so the caller adds the offset of any

@@ -29,8 +29,7 @@ def test_prompt_states_an_integer_as_a_multiple_of_one(cluster, fields, amount):
     record = node.request_json(f"/v1/records/{reply['id']}")
     prompt = bytes(token_id for token_id in record["prompt_tokens"] if token_id < 256)
     assert (prompt.count(b'"multipleOf"'), prompt.count(b'"integer"')) == (2, 1)
-    assert prompt.count(b"without thousands separators") == ("€" in amount)
-    assert prompt.count(b" means 1975.50.") == ("€" in amount and "tools" not in fields)
+    assert prompt.count(b"1.975,50 = 1975.50.") == ("€" in amount)
     del body["max_tokens"]
     assert record["prompt_tokens"] in node.request_json("/v1/tokenize", body).values()
     assert record["sampling"]["grammar"]["number_rule_version"] == 2

@@ -5,16 +5,18 @@
 
 #include <regex>
 
+#include "selection/message_parts.h"
+
 namespace seqsplit {
 namespace {
 
-// Returns the values that the instruction for `content` states.
+// Returns the values that the instruction for `content` states without an alternative.
 std::vector<double> ListStatedValues(const std::string& content) {
   const ChatMessage message{.role = "user", .content = content};
   const std::string instruction =
       AddNumberInstruction({.format_instruction = R"(Schema: {"type":"number"})"}, {&message, 1})
           .format_instruction;
-  static const std::regex kValue(R"( means ([\d.]+)\. )");
+  static const std::regex kValue(R"( = ([\d.]*\d)\.[ "])");
   std::vector<double> values;
   for (std::sregex_iterator match(instruction.begin(), instruction.end(), kValue), end;
        match != end; ++match)
@@ -31,10 +33,6 @@ TEST(NumberInstructionTest, StatesTheValueOfEachNumberWhosePointsSeparateGroups)
            {"Total: 12.975.300,25", {12975300.25}},
            {"12.975.300,25", {12975300.25}},
            {"EUR 1.975.000", {1975000}},
-           {"1.250 € und 80,50 €", {1250}},
-           {"Die Fläche beträgt 1.250 m².", {1250}},
-           {"Nutzfläche: 2.115 m²", {2115}},
-           {"Se entregarán 12.000 unidades.", {12000}},
            {"1.975% of 1.975,50 €", {1975.5}}}) {
     EXPECT_EQ(ListStatedValues(content), expected) << content;
   }
@@ -66,22 +64,36 @@ TEST(NumberInstructionTest, StatesNoValueForADecimalNumberOrAnAddress) {
   }
 }
 
-// The instruction can make a model write 48050.
-TEST(NumberInstructionTest, IsOmittedWithoutAnAmountWithPointGroups) {
+TEST(NumberInstructionTest, IsOmittedForOtherNumbersWithAPoint) {
   const ChatOptions options{.format_instruction = R"(Schema: {"type":"number"})"};
   for (const char* content :
-       {"Patent EP 1.234.567 costs $480.50", "$480.50 or 80,50 €", "€4.125 and €80.50"}) {
+       {"Patent EP 1.234.567 costs $480.50", "$480.50 or 80,50 €", "Son 17.125 pesos por dólar.",
+        "O contrato é regido pela Lei 8.245.", "Se entregarán 12.000 unidades."}) {
     const ChatMessage message{.role = "user", .content = content};
     EXPECT_EQ(AddNumberInstruction(options, {&message, 1}).format_instruction,
               options.format_instruction);
   }
 }
 
-TEST(NumberInstructionTest, ExemptsStrings) {
-  const ChatMessage message{.role = "user", .content = "1.975,50 €"};
-  const ChatOptions options{.format_instruction = R"(Schema: {"type":["number","string"]})"};
-  EXPECT_TRUE(
-      AddNumberInstruction(options, {&message, 1}).format_instruction.contains("unchanged"));
+TEST(NumberInstructionTest, StatesBothValuesOfAnAmbiguousAmountOrArea) {
+  for (const char* content : {"Miete: 1.250 €", "€1.250 and €80.50", "Fläche: 1.250 m²"}) {
+    const ChatMessage message{.role = "user", .content = content};
+    EXPECT_EQ(
+        AddNumberInstruction({.format_instruction = R"({"type":"number"})"}, {&message, 1})
+            .format_instruction,
+        R"({"type":"number","description":"1.250 = 1250 or 1.250, whichever is plausible."})");
+  }
+}
+
+TEST(NumberInstructionTest, StatesValuesForToolsAfterTheQuestion) {
+  const ChatMessage message{.role = "user", .content = "1.975,50 €, at the index 104.125?"};
+  const std::string tools_json = R"([{"function":{"parameters":{"type":"number"}}}])";
+  const ChatOptions options = AddNumberInstruction({.tools_json = tools_json}, {&message, 1});
+  EXPECT_EQ(options.tools_json, tools_json);
+  EXPECT_EQ(options.format_instruction, "\n\n(Numbers: 1.975,50 = 1975.50.)");
+  const std::string prompt_message = message.content + options.format_instruction;
+  EXPECT_EQ(SplitMessage(prompt_message, {}, {}).requests,
+            SplitMessage(message.content, {}, {}).requests);
 }
 
 TEST(NumberInstructionTest, StatesAllValuesOrNone) {

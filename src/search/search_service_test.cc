@@ -69,6 +69,22 @@ TEST(PassageSplitterTest, KeepsAValueWithItsLabel) {
   }
 }
 
+TEST(PassageSplitterTest, StartsAQuotedLineAtItsMarker) {
+  for (const size_t line_byte_count : {70, 300, 1500}) {
+    std::string text = "We refuse.\n> ";
+    for (int index = 0, line_count = 1; text.size() < 6000; ++index) {
+      text += index % 9 == 0 ? "today. We " : "accept ";
+      if (text.size() < line_count * line_byte_count) continue;
+      text += "it\n> ";
+      ++line_count;
+    }
+    const std::vector<ByteRange> passages = SplitIntoPassages(text);
+    EXPECT_GT(passages.size(), 3);
+    for (const auto [begin, end] : std::span(passages).subspan(1))
+      EXPECT_EQ(text.substr(begin - 1, 2), "\n>") << text.substr(begin, end - begin);
+  }
+}
+
 class SearchServiceTest : public testing::Test {
  protected:
   SearchResult SearchMatter(const std::string& text, std::chrono::milliseconds timeout = 60s) {

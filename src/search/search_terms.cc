@@ -26,7 +26,6 @@ static_assert(std::ranges::is_sorted(kFunctionWords));
 // No other term has these characters, which separate words.
 constexpr std::string_view kFunctionWordPrefix = "\u00a7";
 constexpr std::string_view kAcronymPrefix = "\u00b6";
-constexpr size_t kMaxQueryTermCount = 64;
 constexpr size_t kMaxHangulPrefixLength = 8;
 
 using CodePointRange = std::pair<int32_t, int32_t>;  // With both ends.
@@ -230,8 +229,7 @@ Result<TextTerms> ExtractTerms(std::string_view text) {
 Result<std::vector<std::string>> ListQueryTerms(std::span<const std::string> texts) {
   std::vector<std::string> distinct_terms;
   const auto add_term = [&](const std::string& term) {
-    if (distinct_terms.size() < kMaxQueryTermCount && std::ranges::count(distinct_terms, term) == 0)
-      distinct_terms.push_back(term);
+    if (std::ranges::count(distinct_terms, term) == 0) distinct_terms.push_back(term);
   };
   for (const std::string& text : texts) {
     SEQSPLIT_ASSIGN_OR_RETURN(const TextTerms result, ExtractTerms(text));

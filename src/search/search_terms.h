@@ -26,8 +26,8 @@ struct TextTerms {
 
 Result<TextTerms> ExtractTerms(std::string_view text);
 
-// Returns the first 64 distinct terms of alternative wordings. A function word counts if it is in
-// capitals beside lowercase letters, or if its wording has no other words.
+// Returns the distinct terms of alternative wordings, whose size the caller must limit. A function
+// word counts if it is in capitals beside lowercase letters, or if its wording has no other words.
 Result<std::vector<std::string>> ListQueryTerms(std::span<const std::string> texts);
 
 // Turns a file name such as "AcmeLease2024" into "Acme Lease 2024".

@@ -25,7 +25,7 @@ struct Word {
   std::string section_label;        // Of the last heading up to this word.
   bool is_in_heading = false;       // No sentence has ended since that heading.
   bool continues_deletion = false;  // A passage that started here would read as current text.
-  bool continues_row = false;  // A passage that started here would lack a label or a check box.
+  bool continues_row = false;       // A passage from here would lack a label, a check box or a ">".
   bool starts_heading_row = false;
 };
 
@@ -117,10 +117,11 @@ void ClassifyBoundary(std::string_view document, std::span<const Word> words, Wo
   }
 }
 
-// A row is a line of a table, or one with a check box or a radio button. A longer one is prose.
+// A row is a line of a table or a quoted mail, or one with a check box or a radio button. A longer
+// one is prose.
 void MarkRows(std::string_view document, std::span<Word> words) {
   constexpr size_t kMaxRowByteCount = 1000;
-  static const TextPattern kRow(R"((?m)^\f?(?:\||[^\n]{0,1000}?(?:☐|☑|☒|◉|○))[^\n]*+)");
+  static const TextPattern kRow(R"((?m)^\f?(?:[|>]|[^\n]{0,1000}?(?:☐|☑|☒|◉|○))[^\n]*+)");
   const auto get_begin = [](const Word& word) { return word.source.begin(); };
   for (const TextPattern::Match& line : kRow.FindAllMatches(document)) {
     const std::span row(std::ranges::lower_bound(words, line[0].begin(), {}, get_begin),

@@ -191,6 +191,15 @@ def test_file_search_reads_the_passages_of_the_last_question_only(cluster, ana):
     assert short.output[0].queries == [f"{question} Why?"]
 
 
+def test_question_after_many_distinct_words_is_searched(ben):
+    ben.add_file(b"Zenith may keep eleven bicycles.")
+    text = " ".join(f"word{index}" for index in range(400))
+    body = ben.build_question(f"{text}\n\nHow many bicycles?")
+    body["tools"][0] |= WORDS_ONLY
+    call = ben.request_json("POST", "/v1/responses", body)["output"][0]
+    assert (len(call["results"]), call["unsearched_file_count"]) == (1, 0)
+
+
 def force_search_answer(user, question, answer):
     """Returns the response, and its checked citations."""
     body = user.build_question(question, max_output_tokens=300)

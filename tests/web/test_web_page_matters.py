@@ -267,6 +267,17 @@ def test_search_answers_a_question_over_the_matter(page, ana, lease_id):
     assert page.find(".turn").find_element("css selector", ".no-document").get_property("hidden")
 
 
+def test_answer_over_a_matter_mentions_a_file_without_text(page, ana):
+    ana.upload_file(ana.matter_id, b"Acme pays a rent of $500.", filename="acme.txt")
+    assert ana.upload_file(ana.matter_id, b"%PDF-1.7 cut", filename="b.pdf")["status"] == "failed"
+    open_page(page, ana, f"matter/{ana.matter_id}/ask")
+    page.find(".search-hint")
+    page.ask_question("Which tenant pays the highest rent?", 1)
+    page.wait_for_text(".search-hits .warning", "1 file without text")
+    page.browser.refresh()
+    page.wait_for_text(".search-hits .warning", "1 file without text")
+
+
 def test_citation_of_a_search_answer_has_the_page_of_its_hit(page, ana):
     for page_number, fee in [(4, "$4"), (7, "$5")]:
         pages = [FILLER] * (page_number - 1) + [f"{PARKING_CLAUSE} A twelfth bicycle costs {fee}."]

@@ -57,7 +57,8 @@ json FormatFileSearchItem(const RecordMetadata& metadata, const std::string& ite
           {"type", "file_search_call"},
           {"status", "completed"},
           {"queries", call.at("queries")},
-          {"results", call.at("results")}};
+          {"results", call.at("results")},
+          {"unsearched_file_count", call.value("unsearched_file_count", json())}};
 }
 
 json ListFileCitations(const RecordMetadata& metadata, std::string_view answer_text) {

@@ -117,7 +117,9 @@ void InsertExcerpts(const std::string& query, const SearchResult& result, ChatMe
   message.file_ranges = std::move(excerpts.file_ranges);
   json call = {{"queries", json::array({query})},
                {"results", json::array()},
-               {"inserted_byte_count", byte_count}};
+               {"inserted_byte_count", byte_count},
+               // File names in a record would outlast the files' deletion.
+               {"unsearched_file_count", result.unsearched_files.size()}};
   for (const SearchHit& hit : result.hits)
     call["results"].emplace_back(FormatSearchHit(hit))["text"] = hit.text;
   metadata.file_search_call = SerializeJson(call);

@@ -13,7 +13,7 @@ import { openFileViewer } from "./file_viewer.js";
 import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
 import { RecordClient } from "./matter_api.js";
-import { createHitElements, createSearchEvidence, createSearchNotice, findSearchHits } from "./search_evidence.js";
+import { createHitElements, createSearchEvidence, createSearchNotice, findSearchCall } from "./search_evidence.js";
 import { createSectionOffer, createTableOffers, storeQuestionReview } from "./review_offers.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
@@ -333,7 +333,7 @@ export class Conversation {
   }
 
   async #loadEvidence(turn, response) {
-    const hits = findSearchHits(response);
+    const hits = findSearchCall(response)?.results;
     if (hits) turn.showSearchHits(createHitElements(this.client.client, hits));
     if (!this.#hasDocuments(turn) && !hits?.length) return;
     try {

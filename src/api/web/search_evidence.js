@@ -1,13 +1,21 @@
 // What supports an answer over a matter: the passages that its search found, and its checked citations.
 
 import { createButton, createElement, createNotice } from "./dom.js";
+import { formatQuantity } from "./format.js";
 import { describeHit, openHit } from "./matter_search.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
 const collapseSpaces = (text) => text.replace(/\s+/g, " ").normalize();
 
-/** Returns the results of the file_search call of `response`, or undefined if it has none. */
-export const findSearchHits = (response) => response.output?.find(({ type }) => type === "file_search_call")?.results;
+/** Returns the file_search call of `response`, or undefined if it has none. */
+export const findSearchCall = (response) => response.output?.find(({ type }) => type === "file_search_call");
+
+/** Returns a warning if `unsearchedCount`, which can be null or undefined, is positive. */
+export function createCoverageNotices(unsearchedCount) {
+  if (!unsearchedCount) return [];
+  const text = `The search did not cover ${formatQuantity(unsearchedCount, "file")} without text. See the matter's files.`;
+  return [createNotice("warning", text)];
+}
 
 /** Returns what can be said of an answer whose search results are gone, or were none. */
 export function createSearchNotice(hitCount) {

@@ -4,7 +4,7 @@ import { createDocumentCard } from "./attachments.js";
 import { createButton, createCopyButton, createElement, createNotice, submitOnEnter } from "./dom.js";
 import { formatClipboardHtml } from "./export.js";
 import { renderMarkdown } from "./markdown.js";
-import { findSearchHits } from "./search_evidence.js";
+import { createCoverageNotices, findSearchCall } from "./search_evidence.js";
 
 const END_NOTICES = {
   cancelled: "The answer was stopped.",
@@ -21,7 +21,7 @@ export class Turn {
   answer = "";
   responseId;
   evidence;
-  outcome = { ending: "unknown" }; // Has a key of END_NOTICES, `readShare` and `hitCount`, where they apply.
+  outcome = { ending: "unknown" }; // Has a key of END_NOTICES, `readShare`, `hitCount` and `unsearchedCount`, where they apply.
   #readShare;
   #isRenderPending = false; // Text is rendered once a frame, because a stored answer arrives at once.
 
@@ -104,7 +104,9 @@ export class Turn {
       const reason = response.error ? "failed" : (response.seqsplit?.finish_reason ?? response.status);
       const ending = reason in END_NOTICES ? reason : undefined;
       const readShare = response.seqsplit?.read_share ?? this.#readShare;
-      this.showOutcome({ ending, readShare, hitCount: findSearchHits(response)?.length }, response.error?.message);
+      const search = findSearchCall(response);
+      const searchOutcome = { hitCount: search?.results.length, unsearchedCount: search?.unsearched_file_count || undefined };
+      this.showOutcome({ ending, readShare, ...searchOutcome }, response.error?.message);
     });
   }
 
@@ -129,7 +131,8 @@ export class Turn {
   }
 
   showSearchHits(elements) {
-    this.#updateAndFollow(() => this.find(".search-hits").replaceChildren(...elements));
+    const notices = createCoverageNotices(this.outcome.unsearchedCount);
+    this.#updateAndFollow(() => this.find(".search-hits").replaceChildren(...notices, ...elements));
   }
 
   showEvidenceFailure({ message }) {

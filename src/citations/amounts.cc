@@ -101,8 +101,10 @@ bool EndsWithLossParenthesis(std::string_view text) {
       R"((?i)(?:\b(one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]+teen)"
       R"(|(?:twen|thir|for|fif|six|seven|eigh|nine)ty|(hundred|thousand|[mb]illion)))"
       R"((?: (?2)|( (?:U\.?S\.? )?(?:dollars?|euros?|pounds?|cents?|per ?cent)(?: sterling)?)))"
-      R"(|/100(?:ths)?(?3)?)(?: only)?[ |\t]+\(\z)");
-  return (text.ends_with("| (") || text.ends_with("\t(")) &&
+      R"(|/100(?:ths)?(?3)?)(?: only)?[ |\t]+\z)");
+  if (!EndsWithOpeningParenthesis(text)) return false;
+  text.remove_suffix(text.ends_with('(') ? 1 : std::string_view("（").size());
+  return (text.ends_with("| ") || text.ends_with('\t')) &&
          !kNumberInWords.OccursIn(
              text.substr(text.size() - std::min(text.size(), kMaxContextByteCount)));
 }
@@ -167,8 +169,8 @@ std::vector<Amount> ListAmounts(std::string_view text) {
     }
     // Accounts write a loss as "$(5)", and in a table also as "($5)" and "($5) million".
     const std::string_view before(text.begin(), whole.begin());
-    amount.is_enclosed = before.ends_with('(') && !whole.contains('(') &&
-                         (whole.contains(')') || rest.starts_with(')'));
+    amount.is_enclosed = EndsWithOpeningParenthesis(before) && !whole.contains('(') &&
+                         (whole.contains(')') || StartsWithClosingParenthesis(rest));
     if (!amount.is_enclosed && !whole.contains('(')) continue;
     amount.parenthesized_value = amount.value;
     if (!has_minus && (!amount.is_enclosed || EndsWithLossParenthesis(before)))

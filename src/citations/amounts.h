@@ -26,6 +26,14 @@ struct Amount {
 // fraction of that number.
 bool ContinuesNumber(std::string_view number, std::string_view rest);
 
+// Each also accepts a fullwidth parenthesis.
+inline bool EndsWithOpeningParenthesis(std::string_view text) {
+  return text.ends_with('(') || text.ends_with("（");
+}
+inline bool StartsWithClosingParenthesis(std::string_view text) {
+  return text.starts_with(')') || text.starts_with("）");
+}
+
 // Returns whether `text` ends with a "(" that makes a number negative: one that starts a table's
 // cell, unless the number in words precedes it. In prose, "($5)" repeats an amount.
 bool EndsWithLossParenthesis(std::string_view text);

@@ -8,6 +8,7 @@
 #include "citations/page_references.h"
 #include "selection/section_labels.h"
 #include "selection/text_pattern.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 namespace {
@@ -52,8 +53,19 @@ class CitationLookup {
   }
 
   Citation FindQuotation(std::string_view text) {
+    // The brackets of a tracked change mark no omission, so its label and text are compared.
+    std::string literal_text(text);
+    const std::vector<std::string_view> deletions = ListDeletions(text);
+    for (const auto& changes : {deletions, ListInsertions(text)}) {
+      for (const std::string_view change : changes) {
+        const size_t offset = change.begin() - text.begin();
+        literal_text[offset] = literal_text[offset + change.size() - 1] = ' ';
+      }
+    }
     return FindCitation(CitationKind::kQuotation, text, [&](const DocumentIndex& document) {
-      return document.FindQuotation(text);
+      DocumentIndex::Matches matches = document.FindQuotation(literal_text);
+      if (!matches.empty() || !deletions.empty() || literal_text == text) return matches;
+      return document.FindQuotation(AcceptChanges(text));
     });
   }
 

@@ -17,7 +17,8 @@ struct Citation {
   // Where the text is, whichever document the answer names. For a page, where its subject is.
   std::vector<TextLocation> locations = {};
   // The text of the first location that confirms the citation, or empty. A comment and deleted text
-  // confirm nothing, and a question confirms only an amount.
+  // confirm nothing, unless a quotation has current text and marks the deletions as the document
+  // does. A question confirms only an amount.
   std::string_view match = {};
   bool is_ambiguous = false;  // Several documents confirm it.
 };

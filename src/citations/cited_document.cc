@@ -82,6 +82,13 @@ bool DocumentIndex::HasTitle(std::string_view title) const {
   return !FindFragments(opening, ListFragments(title)).empty();
 }
 
+bool DocumentIndex::HasSameWords(std::string_view range, std::string_view text) const {
+  const std::vector<TextWord> words =
+      ListTextWords(std::string_view(text_).substr(range.data() - document_.data(), range.size()));
+  return !words.empty() &&
+         std::ranges::equal(words, ListTextWords(text), {}, &TextWord::key, &TextWord::key);
+}
+
 CitedDocument::CitedDocument(std::string_view text, TextOrigin origin,
                              std::span<const PageStart> page_starts)
     : text_(text),
@@ -109,7 +116,9 @@ std::vector<TextLocation> CitedDocument::FindLocations(std::string_view citation
       std::optional<TextLocation> location = LocateMatch(match);
       if (!location || (!locations.empty() && locations.back().first_page == location->first_page))
         continue;
-      if (origin_ != TextOrigin::kQuestion) location->origin = origin;
+      const bool marks_deletions = &index == &markup_index_ && origin == TextOrigin::kDeletion &&
+                                   current_index_->HasSameWords(match, AcceptChanges(citation));
+      if (origin_ != TextOrigin::kQuestion && !marks_deletions) location->origin = origin;
       locations.push_back(*location);
       if (locations.size() == kMaxPageCount) return;
     }

@@ -48,6 +48,9 @@ class DocumentIndex {
   Matches FindSection(const std::string& label) const;
   Matches FindAmount(const Amount& amount) const;
   bool HasTitle(std::string_view title) const;
+  // Returns whether `range`, a view of the document, has words in this version, and exactly those
+  // of `text`.
+  bool HasSameWords(std::string_view range, std::string_view text) const;
 
  private:
   std::string_view GetDocumentView(std::string_view part) const {

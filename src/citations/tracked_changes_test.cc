@@ -19,7 +19,7 @@ TEST(TrackedChangesTest, OnlyTheCurrentTextConfirmsACitation) {
   };
   for (const char* answer : {R"("Notice is thirty days")", R"("sublet for" was deleted.)", "$7",
                              "It is $100.", "It fell from $100.", "$2 million", "Section 2",
-                             R"("fee is [deleted: $100] [inserted: $80]")"}) {
+                             R"("[deleted: $100]")", R"("fee is [deleted: $100")"}) {
     EXPECT_EQ(check_citation(answer).match, "") << answer;
     EXPECT_THAT(check_citation(answer).locations,
                 testing::ElementsAre(testing::Field(&TextLocation::origin, TextOrigin::kDeletion)))
@@ -30,6 +30,23 @@ TEST(TrackedChangesTest, OnlyTheCurrentTextConfirmsACitation) {
     EXPECT_NE(check_citation(answer).match, "") << answer;
   EXPECT_EQ(check_citation(R"("Notice is ninety days")").match,
             "Notice is [deleted: thirty] [inserted: ninety] days");
+}
+
+TEST(TrackedChangesTest, QuotedNotationMustEqualTheDocuments) {
+  const auto find_match = [](const std::string& quotation) {
+    const std::string answer = "“" + quotation + "”";
+    return CheckCitations(answer, {&kRedline, 1}).at(0).match;
+  };
+  for (const char* quotation :
+       {"fee is [deleted: $100] [inserted: $80]", "[deleted: $100][inserted: $80], up to",
+        "Notice is [deleted: thirty] [inserted: ninety] days", "Notice is [inserted: ninety] days",
+        "fee is [inserted: $80]"})
+    EXPECT_NE(find_match(quotation), "") << quotation;
+  for (const char* quotation :
+       {"fee is [deleted: $80] [inserted: $100]", "fee is [deleted: $90] [inserted: $80]",
+        "Notice is [deleted: sixty] [inserted: ten] days", "Notice is [inserted: thirty] days",
+        "[deleted: Tenant may] [not] sublet for $7"})
+    EXPECT_EQ(find_match(quotation), "") << quotation;
 }
 
 TEST(TrackedChangesTest, PartlyChangedAmountIsReadWhole) {

@@ -146,10 +146,10 @@ void ReadPunctuation(std::string_view text, TextWord& word) {
   if (!StartsWithDigit(word.source)) return;
   std::string_view before = text.substr(0, offset);
   const bool has_currency = RemoveCurrency(before);
-  word.is_parenthesized = before.ends_with('(');
+  word.is_parenthesized = EndsWithOpeningParenthesis(before);
   if (!word.is_parenthesized) return;
-  static const TextPattern kUnit(R"(^[] *_]*+(?:%|€)[] *_]*+\))");
-  static const TextPattern kEnd(R"(^[] *_]*+[A-Za-z]{0,8}[] *_]*+\))");
+  static const TextPattern kUnit(R"(^[] *_]*+(?:%|€)[] *_]*+(?:\)|）))");
+  static const TextPattern kEnd(R"(^[] *_]*+[A-Za-z]{0,8}[] *_]*+(?:\)|）))");
   static const TextPattern kCellEnd(R"(^ *+\) *+(?:[|\t\r\n]|\z))");
   const std::string_view after(word.source.end(), text.end());
   const bool is_amount = has_currency || word.source.contains(',');

@@ -131,7 +131,8 @@ std::optional<ValueSource> ValueSourceFinder::FindSource(const json& value,
     return FindScalar(current_text_, scalar).empty();
   };
   if (scalars.size() > 1 && std::ranges::any_of(scalars, is_absent)) return std::nullopt;
-  std::vector<std::string_view> texts = ListSearchTexts(quote);
+  const std::string current_quote = AcceptChanges(quote);
+  std::vector<std::string_view> texts = ListSearchTexts(current_quote);
   const size_t quote_text_count = texts.size();
   // One word, such as "5%", can occur anywhere.
   if (const auto* text = value.get_ptr<const std::string*>(); text && text->contains(' '))

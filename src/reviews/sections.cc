@@ -1,8 +1,11 @@
 #include "reviews/sections.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 
+#include "citations/citation_check.h"
 #include "documents/document.h"
 #include "selection/text_pattern.h"
 #include "selection/tracked_changes.h"
@@ -144,10 +147,38 @@ ModelRequest BuildMergeRequest(const Review& review, std::span<const json> notes
       LimitAnswerTokens(review, is_final ? kMaxAnswerTokenCount : kMaxNoteTokenCount));
 }
 
+std::vector<std::string_view> ListQuotations(std::string_view answer) {
+  std::vector<std::string_view> quotations;
+  for (const Citation& citation : CheckCitations(answer, {})) {
+    if (citation.kind == CitationKind::kQuotation &&
+        std::ranges::count(quotations, citation.text) == 0)
+      quotations.push_back(citation.text);
+  }
+  return quotations;
+}
+
+void RemoveConfirmedQuotations(std::string_view answer, std::string_view document,
+                               std::vector<std::string_view>& quotations) {
+  for (const Citation& citation : CheckCitations(answer, {&document, 1})) {
+    if (citation.kind == CitationKind::kQuotation && !citation.match.empty())
+      std::erase(quotations, citation.text);
+  }
+}
+
+std::string DescribeQuotationCheck(size_t quotation_count,
+                                   std::span<const std::string_view> unconfirmed_quotations) {
+  if (quotation_count == 0) return "It has no quotation to check.";
+  if (unconfirmed_quotations.empty())
+    return fmt::format("The text has each of its {} quotation(s).", quotation_count);
+  return fmt::format("{} of its {} quotation(s) were not found in the current text: “{}”.",
+                     unconfirmed_quotations.size(), quotation_count,
+                     fmt::join(unconfirmed_quotations, "”, “"));
+}
+
 std::string DescribeMethod(const Review& review, const ReviewResults& results) {
   std::string method = fmt::format(
       "The model read the text in {} section(s), took notes on each, and answered from the notes. "
-      "It can miss details, and terms that depend on another section. Quotations were not checked.",
+      "It can miss details, and terms that depend on another section.",
       review.sections.size());
   const auto truncated_count = std::ranges::count_if(
       results, [](const auto& entry) { return entry.second.value("is_truncated", false); });

@@ -28,6 +28,17 @@ std::vector<std::span<const nlohmann::json>> GroupNotes(const Review& review,
 ModelRequest BuildMergeRequest(const Review& review, std::span<const nlohmann::json> notes,
                                bool is_final);
 
+// Returns the distinct quotations of `answer`, as views of it.
+std::vector<std::string_view> ListQuotations(std::string_view answer);
+
+// Removes those `quotations` of `answer` that the current text of `document` confirms.
+void RemoveConfirmedQuotations(std::string_view answer, std::string_view document,
+                               std::vector<std::string_view>& quotations);
+
+// Returns the sentence that ends the method of an answer with `quotation_count` quotations.
+std::string DescribeQuotationCheck(size_t quotation_count,
+                                   std::span<const std::string_view> unconfirmed_quotations);
+
 // Returns a sentence or two for the reader on how the answer was made, and on what it can lack.
 std::string DescribeMethod(const Review& review, const ReviewResults& results);
 

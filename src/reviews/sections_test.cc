@@ -59,6 +59,18 @@ TEST(SectionsTest, MethodNamesTruncatedNotes) {
               testing::HasSubstr("1 note(s) reached the length limit"));
 }
 
+TEST(SectionsTest, QuotationNeedsTheCurrentTextOfOneDocument) {
+  constexpr std::string_view kAnswer =
+      R"(It has "no pets", "a fee of $5", "a fee of $9", "no pets" and "free parking" for $7.)";
+  std::vector<std::string_view> quotations = ListQuotations(kAnswer);
+  EXPECT_EQ(quotations.size(), 4);
+  for (const char* document : {"No pets.", "Pay a fee of [deleted: $9] [inserted: $5]."})
+    RemoveConfirmedQuotations(kAnswer, document, quotations);
+  EXPECT_EQ(
+      DescribeQuotationCheck(4, quotations),
+      "2 of its 4 quotation(s) were not found in the current text: “a fee of $9”, “free parking”.");
+}
+
 TEST(SectionBoundaryTest, SectionStartsOutsideADeletionAndARow) {
   std::string long_deletion = "Rent is due. [deleted: ";
   while (long_deletion.size() < 900) long_deletion += "It may sublet. ";

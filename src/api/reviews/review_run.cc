@@ -322,7 +322,30 @@ class ReviewRun {
       return fields;
     };
     Result<json> result = co_await RunStep(generate_text, source);
-    result ? AddResult(id, *std::move(result)) : RecordFailure(result.error());
+    if (result && id == kAnswerResultId) co_await CheckQuotations(*result);
+    if (!result) RecordFailure(result.error());
+    if (result && (status_ || id != kAnswerResultId)) AddResult(id, *std::move(result));
+  }
+
+  // Adds "unconfirmed_quotations" to `answer`, and extends its "method". A deleted file confirms
+  // nothing.
+  Awaitable<void> CheckQuotations(json& answer) {
+    const std::string answer_text = answer.at("text");
+    std::vector<std::string_view> quotations =
+        co_await context_.RunOnWorker([&] { return ListQuotations(answer_text); });
+    const size_t quotation_count = quotations.size();
+    for (const ReviewDocument& document : review_.documents) {
+      if (quotations.empty()) break;
+      const Result<ReviewDocumentText> text = co_await ReadDocumentText(document);
+      if (!text && text.error().code == ErrorCode::kNotFound) continue;
+      if (!text) co_return RecordFailure(text.error());
+      co_await context_.RunOnWorker(
+          [&] { RemoveConfirmedQuotations(answer_text, text->text, quotations); },
+          text->text.size());
+    }
+    answer["unconfirmed_quotations"] = quotations;
+    answer["method"] = answer.at("method").get<std::string>() + " " +
+                       DescribeQuotationCheck(quotation_count, quotations);
   }
 
   // Sections start in order, so only the text of the current document is kept.

@@ -48,7 +48,8 @@ export class SectionedAnswer {
 
   #showAnswer(result) {
     this.#isAnswered = true;
-    this.answer.append(createNotice("info small method", result.method), ...renderText(result));
+    const severity = result.unconfirmed_quotations?.length > 0 ? "warning" : "info";
+    this.answer.append(createNotice(`${severity} small method`, result.method), ...renderText(result));
     const exportAnswer = () =>
       downloadExport(this.client, this.review.name, { format: "docx", blocks: convertToBlocks(this.answer) });
     this.toolbar.append(

@@ -10,6 +10,7 @@
 #include "base/crypto.h"
 #include "base/file.h"
 #include "calibration/work_log.h"
+#include "documents/converter_tools.h"
 #include "documents/document_files.h"
 #include "model/progress_bar.h"
 
@@ -66,7 +67,7 @@ class DirectoryRun {
     // Finished files come first, so that no output lacks a row of the previous run.
     for (ResultRow& row : rows_) {
       const Result<std::string> bytes = ReadDocumentBytes(options_.directory / row.file_name);
-      const json* result = bytes ? FindStoredResult(ComputeResultKey(*bytes)) : nullptr;
+      const json* result = bytes ? log_.FindResult(ComputeResultKey(*bytes)) : nullptr;
       result != nullptr ? SetResult(row, *result) : pending_rows_.push_back(&row);
     }
     ProgressBar progress("Extracting", pending_rows_.size(), {"files", 1});
@@ -80,18 +81,29 @@ class DirectoryRun {
   }
 
  private:
-  std::string ComputeResultKey(const std::string& bytes) const {
+  // `source_type` distinguishes the kinds of `source`.
+  std::string ComputeKey(const std::string& source_type, const std::string& source) const {
     Sha256 hash;
     for (const std::string& name : schema_.GetNames())
       hash.Update(schema_.BuildRequest(name, {}).dump());
-    return EncodeHex(hash.Update(options_.conversion.text_encoding)
-                         .Update(options_.model_hash)
-                         .Update(bytes)
-                         .Finish());
+    hash.Update(source_type).Update(options_.model_hash).Update(source);
+    return EncodeHex(hash.Finish()) + kResultKeySuffix;
   }
 
-  const json* FindStoredResult(const std::string& key) const {
-    return log_.FindResult(key + kResultKeySuffix);
+  std::string ComputeResultKey(const std::string& bytes) const {
+    return ComputeKey(options_.conversion.text_encoding + converter_tools_, bytes);
+  }
+
+  // A conversion with other tools needs no request if it gives the same text.
+  Result<json> FindOrExtractFields(const std::string& text) {
+    const std::string key = ComputeKey("text", text);
+    std::unique_lock lock(mutex_);
+    if (const json* fields = log_.FindResult(key)) return *fields;
+    lock.unlock();
+    SEQSPLIT_ASSIGN_OR_RETURN(json fields, ExtractFields(schema_, text, generate_answer_));
+    lock.lock();
+    if (Status status = log_.StoreResult(key, fields); !status) status_ = std::move(status);
+    return fields;
   }
 
   static void SetResult(ResultRow& row, const json& result) {
@@ -120,7 +132,7 @@ class DirectoryRun {
   Result<json> ExtractFile(const fs::path& path) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadDocumentBytes(path));
     SEQSPLIT_ASSIGN_OR_RETURN(const Document document, ConvertFile(bytes));
-    const Result<json> fields = ExtractFields(schema_, document.text, generate_answer_);
+    const Result<json> fields = FindOrExtractFields(document.text);
     const std::scoped_lock lock(mutex_);
     if (!fields) {
       const ErrorCode code = fields.error().code;
@@ -151,7 +163,7 @@ class DirectoryRun {
           "The row has only one part's.",
           name));
     }
-    const std::string key = ComputeResultKey(bytes) + kResultKeySuffix;
+    const std::string key = ComputeResultKey(bytes);
     if (Status status = log_.StoreResult(key, result); !status) status_ = std::move(status);
     return result;
   }
@@ -178,6 +190,7 @@ class DirectoryRun {
   const FieldSchema& schema_;
   const DirectoryOptions& options_;
   const AnswerGenerator& generate_answer_;
+  const std::string converter_tools_ = json(ListConverterTools()).dump();
   std::mutex conversion_mutex_;
   std::mutex mutex_;  // Guards the members below.
   WorkLog log_;

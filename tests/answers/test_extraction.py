@@ -7,10 +7,11 @@ import json
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from email.message import EmailMessage
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, build_pdf, create_openai_client
-from document_support import build_docx, build_paragraph
+from document_support import build_docx, build_paragraph, encode_image, scan_first_page
 from local_cluster import BINARY_PATH, LocalCluster, run_seqsplit, wait_until
 from mock_node import DONE, format_error, run_mock_nodes
 
@@ -82,6 +83,36 @@ def test_every_format_gets_a_row_and_a_second_run_reads_only_changed_files(clust
 
     answer_count = count_answers(cluster)
     extract_fields(cluster, documents)
+    assert count_answers(cluster) == answer_count
+
+
+def test_file_is_read_again_once_its_ocr_language_is_installed(cluster, documents):
+    script = 'mount -t tmpfs none /usr/share/tesseract-ocr && exec "$@"'
+    namespace_command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    if subprocess.run([*namespace_command, "true"]).returncode != 0:
+        pytest.skip("cannot mount in a namespace")
+    scan = scan_first_page(build_pdf(["The landlord of the whole building is Acme GmbH."]))
+    mail = EmailMessage()
+    mail["From"], mail["Subject"] = "ana@example.com", "Lease"
+    mail.set_content("Please see the attached scan.")
+    mail.add_attachment(encode_image(scan, "PNG"), "image", "png", filename="scan.png")
+    (documents / "scan.eml").write_bytes(mail.as_bytes())
+    command = [BINARY_PATH, "extract", documents, "--schema", "schema.json"]
+    command += ["--cluster", cluster.cluster_file]
+    subprocess.run([*namespace_command, *command], cwd=documents.parent, check=True)
+    output_path = documents.parent / "extracted.csv"
+    assert read_csv_rows(output_path)["scan.eml"]["landlord page"] == ""
+
+    extract_fields(cluster, documents)
+    assert read_csv_rows(output_path)["scan.eml"]["landlord page"] != ""
+
+
+def test_equal_text_of_a_changed_file_needs_no_request(cluster, documents):
+    (documents / "lease.txt").write_text("Acme GmbH lets it.")
+    extract_fields(cluster, documents)
+    answer_count = count_answers(cluster)
+    (documents / "lease.txt").write_text("Acme GmbH lets it.", encoding="utf-16")
+    assert "1/1 files" in extract_fields(cluster, documents).stderr
     assert count_answers(cluster) == answer_count
 
 

@@ -16,6 +16,7 @@
 
 // <omp.h> belongs to the compiler, and clang-tidy cannot parse that of g++.
 extern "C" void omp_set_max_active_levels(int level_count);
+#include "documents/converter_tools.h"
 
 namespace seqsplit {
 namespace {
@@ -34,8 +35,7 @@ std::function<void(const OcrProgress&)> progress_callback = [](const OcrProgress
 std::string ListLanguages() {
   std::string languages = "eng";
   std::error_code ignored;
-  for (const auto& entry :
-       std::filesystem::directory_iterator("/usr/share/tesseract-ocr/5/tessdata", ignored)) {
+  for (const auto& entry : std::filesystem::directory_iterator(kOcrDataDirectory, ignored)) {
     const std::string name = entry.path().stem();
     if (entry.path().extension() == ".traineddata" && name != "eng" && name != "osd")
       languages += "+" + name;

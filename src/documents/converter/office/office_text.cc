@@ -10,6 +10,7 @@
 #include "documents/converter/formats.h"
 #include "documents/converter/office/office_export.h"
 #include "documents/converter/office/office_import.h"
+#include "documents/converter_tools.h"
 
 namespace seqsplit {
 namespace {
@@ -51,7 +52,7 @@ Result<std::string> ExportOfficeFile(std::string_view bytes, std::string_view ex
   const std::string directory = std::filesystem::temp_directory_path();
   // LibreOffice can be initialized only once in a process.
   static lok::Office* const office = lok::lok_cpp_init(
-      "/usr/lib/libreoffice/program", fmt::format("file://{}/profile", directory).c_str());
+      kOfficeProgramDirectory, fmt::format("file://{}/profile", directory).c_str());
   if (!office) {
     return MakeError(ErrorCode::kUnsupported,
                      "Reading a .{} file needs LibreOffice, which did not start. Install "

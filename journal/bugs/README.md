@@ -566,3 +566,10 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A proposer that missed many slots undid later changes](proposer-applied-its-change-twice.md)
 - [An upload that overlapped a deletion undid it, or got 404](uploads-that-overlapped-a-deletion.md)
 - [Deletions that waited for a lock blocked reads](waiting-deletions-blocked-reads.md)
+- [`check` missed "Sec. 9" and further list items](check-missed-abbreviated-references.md)
+- [`extract` kept a result from before OCR was installed](extract-reused-an-incomplete-conversion.md)
+- [The prompt's instruction for numbers replaced right values](number-instruction-replaced-right-values.md)
+- [A passage lost the ">" of a quoted mail](passage-lost-its-quote-marker.md)
+- [The citation check misjudged a quoted redline, and fullwidth parentheses](quoted-notation-was-misjudged.md)
+- [A question over a matter omitted words and files silently](search-omitted-words-and-files.md)
+- [The quotations of an answer by sections were not checked](section-answer-had-unchecked-quotations.md)

@@ -13,3 +13,14 @@
 **Second fix.** The tester of these fixes found that the titles "Apartment 2" and "Exhibit A-2" lost their numbers, and that a further "| Service fee | $1,000 |" below a repeated heading was dropped. A page number now needs a separator between spaces, or is a whole footer such as "A-2", and its row is no larger than the text. Only a table's first row can be its heading, and not with an amount. So "Supply Agreement 2" and a heading's second row are listed as changes again, which loses nothing. An "o" stays a letter in a column with other letters.
 
 **Tests.** `tests/comparison/test_page_layout.py`, `ComparisonTest.IgnoresLayoutAndTypography`, `GivesNoPageInALongTextWithoutPageBreaks`.
+
+## A copied first row was still missed, and "Supply Agreement 2" was a change
+
+**Found by** the tester of comparisons: a further "| Cleaning | Tenant |" at the top of a page equals its table's first row, and has no amount.
+
+**Fix.** A heading must start every page of its table, and share no value with another row in the same column. With those conditions it can have three rows. What remains has the text of a repeated heading, so a warning names the row if the versions differ in it.
+The comparison, not the converter, reads a last line as the footer if each page ends with it and its own page number. No reader loses the number, and a wrong number is a change.
+
+**Cost.** A table that repeats its heading on only some pages, or whose heading equals a value, lists the copies as changes.
+
+**Tests.** `ComparisonTest.ReportsACopiedFirstRowWithoutAnAmount`, `IgnoresARepeatedHeadingOfTwoRows`, `ComparesALastLineWithItsPageNumberAsTheFooter`.

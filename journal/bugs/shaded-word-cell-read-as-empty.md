@@ -9,3 +9,6 @@
 **Cost.** A comparison with a text that 0.3.0 converted lists these cells as inserted, until that file is uploaded again.
 
 **Test.** `test_word_cell_that_only_its_fill_marks_is_shaded`.
+
+**Second fix.** A row whose label is filled, or follows an empty cell, had no marks. Now only a fill that continues the label's own is a style. Above another row, a mark's move was listed as two changes of "|", because the diff shifted the deleted border into the next row.
+A fill behind text is formatting, and is not compared. The test is `ComparisonTest.ReportsAValueThatLeavesItsColumnAboveAnotherRow`.

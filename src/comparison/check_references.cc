@@ -39,7 +39,7 @@ bool IsExternalReference(std::string_view text, const SectionReference& referenc
       "(?i:act|agreement|code|contract|lease|law|order|plan|policy|regulation|schedule|statute|"
       "statement)s?\\b";
   static const TextPattern kSourceAfter(fmt::format(
-      R"re(^(?:[-.]?[A-Za-z]|[-.]\d|, Township\b|(?:[\s,.\d&"-]|\xC2\xA0|“|”|\([^()]{{1,60}}\)|)re"
+      R"re(^(?:[-.]?[A-Za-z]|[-.]\d|, Township\b|(?:[\s,.\d&"'-]|\xC2\xA0|“|”|‘|’|\([^()]{{1,60}}\)|)re"
       R"(\b(?:(?i:and/or|and|or)(?!\s+(?:of|under)\b)|to(?!\s++the\b)|through|et|seq|(?i:sections?))"
       R"(|[IVX]+|(?<=and |or |, )[A-Z])\b)*+)"
       R"((?:there(?:of|in|to)\b|to\s++the\s++(?!Agreement\b)(?:[A-Z]\w*+\s++){{0,4}}?(?=[A-Z]){0})"
@@ -121,9 +121,9 @@ std::set<std::string> ListPossibleHeadings(const CheckedDocument& document,
       R"((?|(?<=[\d.\s]\s)(\d++(?:\.\d++)++)(?:\.(?=\s)|(?=\s++\(?[a-z]\))))"
       R"(|(?<=[a-z] )(?<!ection |rticle |lause |ragraph |and |or )(\d{1,2})\. [A-Z]{4,}+(?:\r?\n| [A-Z]{2})))");
   static const TextPattern kProseBefore(
-      R"re((?:[a-z,(]|\b(?:IN|ON|AS|TO|OF|AND)) ?\n?\f?(?:"|“)?$)re");
+      R"re((?:[a-z,(]|\b(?:IN|ON|AS|TO|OF|AND)) ?\n?\f?(?:"|“|'|‘)?$)re");
   static const TextPattern kProseAfter(
-      R"re(^(?:(?:-|‐|‑|–)\d++)?+(?:"|”)?+(?:[.,;)]|(?: \([A-Z][^()\n]*+\))?\s+(?!to [A-Z])[a-z]))re");
+      R"re(^(?:(?:-|‐|‑|–)\d++)?+(?:"|”|'|’)?+(?:[.,;)]|(?: \([A-Z][^()\n]*+\))?\s+(?!to [A-Z])[a-z]))re");
   const std::string_view text = document.text;
   const std::vector<std::string_view> lists = FindAttachmentLists(text);
   std::set<std::string> labels;
@@ -156,16 +156,43 @@ std::set<std::string> ListPossibleHeadings(const CheckedDocument& document,
   return labels;
 }
 
+// Returns the markers of the list items that `after`, the text after a section's number, cites:
+// "a" and "d" for "(a)(ii) and (d)". A marker after a space can instead start an item of the
+// sentence's own list, as in "under Section 4(a), or (ii) on notice", so it needs more evidence.
+std::vector<std::string> ListCitedItems(std::string_view after) {
+  static const TextPattern kItem(
+      R"(^(|(?: |\xC2\xA0)|,?\s(?:and/or|and|or|through|to)\s|,\s|-|–)\(([a-z]{1,4})\)(?:\(\w{1,4}\))*+)");
+  static const TextPattern kReferenceEnd(
+      R"(^(?:[.,;:)]|\s*+\z|\s++(?:\([A-Z]|of this\b|(?:here(?:of|in|to)|above|below|survives?|applies)\b)))");
+  std::vector<std::string> markers;
+  size_t certain_count = 0;
+  while (const auto item = kItem.FindFirstMatch(after)) {
+    const std::string_view separator = (*item)[1];
+    const std::string_view marker = (*item)[2];
+    const bool follows_number = separator.empty() || separator == " " || separator == "\u00A0";
+    if (follows_number != markers.empty() || (!separator.empty() && marker.size() > 1)) break;
+    markers.emplace_back(marker);
+    after.remove_prefix((*item)[0].size());
+    if (separator.empty() || kReferenceEnd.OccursIn(after)) certain_count = markers.size();
+  }
+  markers.resize(certain_count);
+  return markers;
+}
+
 }  // namespace
 
 std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
-  static const TextPattern kListItem(R"(^\(([a-z]{1,4})\))");
   const auto markers_by_label = IndexSections(document);
   if (markers_by_label.empty()) return {};  // A letter refers to the sections of another document.
   const std::vector<SectionReference> references = ListSectionReferences(document.text);
   const std::set<std::string> possible_headings = ListPossibleHeadings(document, references);
   std::set<std::string> reported_attachments;
   std::vector<UnlocatedFinding> findings;
+  const auto add_missing_section = [&](const std::string& label, const SectionReference& source) {
+    findings.push_back({FindingType::kMissingSection, label,
+                        fmt::format("The document has no section {}.", label),
+                        source.text.begin()});
+  };
   for (const SectionReference& reference : references) {
     if (IsExternalReference(document.text, reference)) continue;
     std::string label = reference.label;
@@ -181,16 +208,17 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
         continue;
     } else if (const auto section = markers_by_label.find(label);
                section != markers_by_label.end()) {
-      const auto item = kListItem.FindFirstMatch(GetTextAfter(document.text, reference.text));
-      if (!item || section->second.contains(std::string((*item)[1]))) continue;
-      label += (*item)[0];
+      for (const std::string& marker :
+           ListCitedItems(GetTextAfter(document.text, reference.text))) {
+        if (!section->second.contains(marker))
+          add_missing_section(fmt::format("{}({})", label, marker), reference);
+      }
+      continue;
     } else if (possible_headings.contains(label)) {
       continue;
     }
     if (!IsAttachmentLabel(label)) {
-      findings.push_back({FindingType::kMissingSection, label,
-                          fmt::format("The document has no section {}.", label),
-                          reference.text.begin()});
+      add_missing_section(label, reference);
     } else if (reported_attachments.insert(label).second) {
       // A label has "1" for the letter or numeral "I", and so the message needs the text's own.
       static const TextPattern kNumeral(R"(\b[IVX]++\z)");

@@ -92,6 +92,19 @@ bool AreMostWordsEdited(const Alignment& alignment, size_t word_count) {
   return word_count >= kMinWordCount && 4 * edited_word_count > 3 * word_count;
 }
 
+// Returns a heading row that one version repeats more often than the other. It can be a further
+// item.
+std::optional<std::string_view> FindUnequallyRepeatedRow(const ComparedDocument& old_document,
+                                                         const ComparedDocument& new_document) {
+  std::map<std::string_view, int> count_differences;
+  for (const std::string_view row : old_document.repeated_heading_rows) --count_differences[row];
+  for (const std::string_view row : new_document.repeated_heading_rows) ++count_differences[row];
+  for (const auto& [row, difference] : count_differences) {
+    if (difference != 0) return row;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void ComparisonReport::AddConversionWarnings(std::span<const std::string> old_warnings,
@@ -111,6 +124,12 @@ Comparison::Comparison(std::string_view old_text, std::string_view new_text)
         fmt::format("The {} version has tracked changes or comments. It is compared with the "
                     "changes accepted, and without the comments.",
                     name));
+  }
+  if (const auto row = FindUnequallyRepeatedRow(old_document_, new_document_)) {
+    warnings_.push_back(fmt::format(
+        "A row at the top of a page that equals its table's first row is taken for a repeated "
+        "heading, and is not compared. The versions differ in such rows, as in \"{}\".",
+        *row));
   }
   if (AreMostWordsEdited(alignment_, old_document_.words.size() + new_document_.words.size()))
     warnings_.emplace_back(

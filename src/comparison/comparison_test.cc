@@ -129,6 +129,45 @@ TEST(ComparisonTest, ReportsACopiedRowThatIsNoRepeatedHeading) {
   EXPECT_THAT(DescribeChanges(rows, rows + "\f| Monthly | $5 |"), ElementsAre(HasSubstr("$5")));
 }
 
+TEST(ComparisonTest, ReportsACopiedFirstRowWithoutAnAmount) {
+  const std::string row = "| Cleaning | Tenant |\n";
+  for (const std::string rest :
+       {"| Roof | Landlord |\n| Tax | Tenant |\n", "| Roof | Landlord |\n\f| Tax | Agent |\n"}) {
+    EXPECT_THAT(DescribeChanges(row + rest + "\f| Gas | Bank |",
+                                row + rest + '\f' + row + "| Gas | Bank |"),
+                ElementsAre(HasSubstr("Cleaning")))
+        << rest;
+  }
+  // A table with a heading has the same form.
+  const std::string table = row + "| Roof | Landlord |\n\f";
+  EXPECT_THAT(Comparison(table, table + row).BuildReport()->warnings,
+              ElementsAre(HasSubstr("Cleaning")));
+  EXPECT_THAT(Comparison(table + row, table + row).BuildReport()->warnings, IsEmpty());
+}
+
+TEST(ComparisonTest, IgnoresARepeatedHeadingOfTwoRows) {
+  const std::string heading = "| Item | Fee | Fee |\n| Item | Net | Gross |\n";
+  EXPECT_THAT(DescribeChanges(heading + "| A | $1 | $2 |\n| B | $3 | $4 |",
+                              heading + "| A | $1 | $2 |\n\f" + heading + "| B | $3 | $4 |"),
+              IsEmpty());
+}
+
+TEST(ComparisonTest, ComparesALastLineWithItsPageNumberAsTheFooter) {
+  const std::string text = "Pay.\nLease 1\n\fShip. Insure.\nLease 2";
+  EXPECT_THAT(DescribeChanges(text, "Pay. Ship.\nLease 1\n\fInsure.\nLease 2"), IsEmpty());
+  EXPECT_THAT(DescribeChanges(text, "[footer: Lease]\nPay. Ship. Insure."), IsEmpty());
+  EXPECT_THAT(DescribeChanges(text, "Pay.\nDraft 1\n\fShip. Insure.\nDraft 2"),
+              ElementsAre("replaced: Lease -> Draft"));
+  EXPECT_THAT(DescribeChanges(text, "Pay.\nLease 1\n\fShip. Insure.\nLease 3"),
+              testing::Contains(HasSubstr("3")));
+}
+
+TEST(ComparisonTest, ReportsAValueThatLeavesItsColumnAboveAnotherRow) {
+  EXPECT_THAT(DescribeChanges("| Roof | [shaded] |  |\n| Tax |  | [shaded] |",
+                              "| Roof |  | [shaded] |\n| Tax |  | [shaded] |"),
+              ElementsAre("replaced: [shaded] | -> | [shaded]"));
+}
+
 TEST(ComparisonTest, GivesNoPageInALongTextWithoutPageBreaks) {
   const auto locate_change = [](const std::string& prefix) {
     const Comparison comparison(prefix + "1. Fee. It is $5.\n2. Law.",

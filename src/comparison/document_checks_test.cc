@@ -75,7 +75,34 @@ TEST(DocumentChecksTest, FindsEachNumberOfAListOfReferences) {
     EXPECT_THAT(ListSubjects(text), IsEmpty()) << text;
 }
 
+TEST(DocumentChecksTest, ReadsAnAbbreviatedSectionWord) {
+  for (const char* text : {"See Sec. 9 for it.", "It is in Sec. 9. That is all.", "See Sec.9.",
+                           "Secs. 1 and 9 survive."})
+    EXPECT_THAT(ListSubjects(text), ElementsAre("9")) << text;
+  for (const char* text : {"See Sec. 3.", "See 15 U.S.C. Sec. 78.", "See Sec. 9 of the Lease.",
+                           "It takes 5 sec. 9 times.", "Sec. 9. Audit. See Section 9."})
+    EXPECT_THAT(ListSubjects(text), IsEmpty()) << text;
+  EXPECT_THAT(DescribeFindings("Sec. 1 Rent\nIt is due as in Sec. 2.\nSec. 2 Law\n1. It applies."),
+              IsEmpty());
+}
+
+TEST(DocumentChecksTest, FindsEachCitedListItem) {
+  for (const char* text :
+       {"See Section 3(a) and (d).", "See Section 3 (d).", "See Section 3(a)-(d).",
+        "See Sections 3(a)(i), (a) or (d) hereof.", "See Section 3 (d) above."})
+    EXPECT_THAT(ListSubjects(text), ElementsAre("3(d)")) << text;
+  for (const char* text :
+       {"It ends (c) under Section 3(a), or (d) on notice.", "See Section 3 (a).",
+        "It ends (i) under Section 3(a) and (ii), if late, at once.", "See Section 3 (law).",
+        "It ends (c) under Section 3 or (d), if late, at once.", "Under Section 3 (d) pay it."})
+    EXPECT_THAT(ListSubjects(text), IsEmpty()) << text;
+}
+
 TEST(DocumentChecksTest, FindsAnAttachmentThatIsOnlyNamed) {
+  for (const char* text : {"See Exhibit 'C'.", "See Exhibit ‘C’ for prices."}) {
+    EXPECT_THAT(ListSubjects(text), ElementsAre("exhibit C")) << text;
+    EXPECT_THAT(ListSubjects(text, "EXHIBIT ‘C’\nPrices"), IsEmpty()) << text;
+  }
   for (const char* text :
        {"See Exhibit “C”.", "See Exhibit \"C\" for prices.", "Exhibit C (Prices) is attached.",
         "Exhibit “C” (Prices) is attached."}) {

@@ -29,7 +29,7 @@ bool HasKnownPages(std::string_view text) {
 // `heading.text` is a sentence or a line, which can hold several headings.
 SectionStart LocateHeading(std::string_view text, const SectionReference& heading) {
   static const TextPattern kNumber(
-      R"((?<![\w.])(?:[A-Za-z]{5,10}(?:\s|\xC2\xA0)+(?:"|“)?)?(\d+(?:\.\d+)*[A-Z]?|[IVX]+\b|[A-Z]\b))");
+      R"((?<![\w.])(?:(?:[A-Za-z]{5,10}|Sec\.)(?:\s|\xC2\xA0)+(?:"|“)?)?(\d+(?:\.\d+)*[A-Z]?|[IVX]+\b|[A-Z]\b))");
   for (size_t offset = 0; const auto match = kNumber.FindFirstMatch(heading.text, offset);) {
     const char* begin = (*match)[0].begin();
     if (ParseHeading({begin, text.end()}) == heading.label)

@@ -248,37 +248,113 @@ void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
   }
 }
 
-// Returns the rows that repeat their table's first row at the top of a page. A row with an amount,
-// or one that the table also repeats elsewhere, can be a further item.
-std::vector<std::string_view> ListRepeatedHeadingRows(std::string_view text) {
+struct TableRow {
+  std::string_view text;
+  bool starts_page = false;
+};
+
+// Returns the runs of rows, which page breaks and their headers and footers do not end.
+std::vector<std::vector<TableRow>> ListTables(std::string_view text) {
   static const TextPattern kLine(R"((\f?)(?:(\|[^\n]*+)|(\[(?:header|footer): [^\n]*+)|[^\n]++))");
-  static const TextPattern kAmount(R"((?:\$|€|£) ?\d|\| \(?-?(?!(?:19|20)\d\d \|)\d)");
-  std::vector<std::string_view> repeated_rows;
-  std::string_view heading;
-  size_t row_count = 0;
+  std::vector<std::vector<TableRow>> tables(1);
   bool starts_page = false;
   for (const auto& [line, page_break, row, margin_line, unused] : kLine.FindAllMatches(text)) {
     starts_page |= !page_break.empty();
     if (!margin_line.empty() || line == "\f") continue;
-    if (row.empty()) {
-      row_count = 0;
-    } else if (row_count++ == 0) {
-      heading = kAmount.OccursIn(row) ? "" : row;
-    } else if (row == heading && starts_page && row_count > 2) {
-      repeated_rows.push_back(row);
-    } else if (row == heading) {
-      heading = "";
+    if (!row.empty()) {
+      tables.back().push_back({row, starts_page});
+    } else if (!tables.back().empty()) {
+      tables.emplace_back();
     }
     starts_page = false;
+  }
+  return tables;
+}
+
+// Returns the index and text of each cell of `row` that has text.
+std::vector<std::pair<size_t, std::string_view>> ListCells(std::string_view row) {
+  static const TextPattern kCell(R"(\| *+([^|]*?) *(?=\|))");
+  std::vector<std::pair<size_t, std::string_view>> cells;
+  for (size_t index = 0; const TextPattern::Match& cell : kCell.FindAllMatches(row)) {
+    if (++index; !cell[1].empty()) cells.emplace_back(index, cell[1]);
+  }
+  return cells;
+}
+
+// Returns the copies of a table's heading: its first rows, if they start each of its later pages. A
+// row with an amount, or with a value that an item has in the same column, can be a further item.
+std::vector<std::string_view> ListRepeatedHeadingRows(std::span<const TableRow> table) {
+  constexpr size_t kMaxHeadingRowCount = 3;
+  static const TextPattern kAmount(R"((?:\$|€|£) ?\d|\| \(?-?(?!(?:19|20)\d\d \|)\d)");
+  std::vector<size_t> page_indices;  // Of each page's first row.
+  for (size_t index = 0; index < table.size(); ++index) {
+    if (index == 0 || table[index].starts_page) page_indices.push_back(index);
+  }
+  if (page_indices.size() < 2) return {};
+  const auto is_on_each_page = [&](size_t row_index) {
+    return row_index + 1 < page_indices[1] && !kAmount.OccursIn(table[row_index].text) &&
+           std::ranges::all_of(page_indices, [&](size_t page_index) {
+             return page_index + row_index < table.size() &&
+                    table[page_index + row_index].text == table[row_index].text;
+           });
+  };
+  size_t heading_row_count = 0;
+  while (heading_row_count < kMaxHeadingRowCount && is_on_each_page(heading_row_count))
+    ++heading_row_count;
+  std::set<std::pair<size_t, std::string_view>> item_cells;
+  for (size_t index = 0, page_row_index = 0; index < table.size(); ++index, ++page_row_index) {
+    if (table[index].starts_page) page_row_index = 0;
+    if (page_row_index < heading_row_count) continue;
+    for (const auto& cell : ListCells(table[index].text)) item_cells.insert(cell);
+  }
+  std::vector<std::string_view> repeated_rows;
+  for (size_t row_index = 0; row_index < heading_row_count; ++row_index) {
+    if (std::ranges::any_of(ListCells(table[row_index].text),
+                            [&](const auto& cell) { return item_cells.contains(cell); }))
+      break;
+    for (const size_t page_index : std::span(page_indices).subspan(1))
+      repeated_rows.push_back(table[page_index + row_index].text);
   }
   return repeated_rows;
 }
 
+// The converter keeps a last line such as "Supply Agreement 2", since "Apartment 2" has the same
+// form. If every page but perhaps the first ends with that text and its own page number, the
+// numbers state nothing, so one copy without its number is compared as the footer.
+void MarkNumberedFooters(std::vector<ComparedWord>& words, std::string_view text) {
+  static const TextPattern kPageBreak(R"(\f)");
+  static const TextPattern kLastLine(R"((?m)^([^\n|]{0,120}[^\s|]) (\d{1,4})\s*+\z)");
+  const std::vector<std::string_view> pages = kPageBreak.SplitText(text);
+  std::vector<TextPattern::Match> footers;
+  for (size_t index = pages.size(); index > 0; --index) {
+    const auto line = kLastLine.FindFirstMatch(pages[index - 1]);
+    if (line && (*line)[2] == std::to_string(index) &&
+        (footers.empty() || (*line)[1] == footers[0][1])) {
+      footers.push_back(*line);
+    } else if (index > 1) {
+      return;
+    }
+  }
+  if (footers.size() < 2) return;
+  std::set<const char*> removed_words;
+  for (const TextPattern::Match& footer : footers) {
+    for (const ComparedWord& word : SelectWords(words, footer[0]))
+      removed_words.insert(word.text.begin());
+  }
+  for (ComparedWord& word : SelectWords(words, footers.back()[1])) {
+    word.part = DocumentPart::kFooter;
+    if (word.text.begin() == footers.back()[1].begin()) word.separator = Separator::kParagraph;
+    removed_words.erase(word.text.begin());
+  }
+  std::erase_if(
+      words, [&](const ComparedWord& word) { return removed_words.contains(word.text.begin()); });
+}
+
 // Neither a repeated heading nor a row whose cells are all empty has a meaning. Accepting a row's
 // deletion leaves the latter.
-void RemoveLayoutRows(std::vector<ComparedWord>& words, std::string_view text) {
+void RemoveLayoutRows(std::vector<ComparedWord>& words, std::string_view text,
+                      std::vector<std::string_view> rows) {
   static const TextPattern kEmptyRow(R"((?<![^\n])\f*+\|(?:[ \f]++\|)++(?![^\n]))");
-  std::vector<std::string_view> rows = ListRepeatedHeadingRows(text);
   for (const TextPattern::Match& row : kEmptyRow.FindAllMatches(text)) rows.push_back(row[0]);
   for (const std::string_view row : rows) {
     for (ComparedWord& word : SelectWords(words, row)) word.text = word.text.substr(0, 0);
@@ -312,7 +388,10 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
   }
   MarkFootnotes(words, text);
   MarkHeadersAndFooters(words, text);
-  RemoveLayoutRows(words, text);
+  MarkNumberedFooters(words, text);
+  for (const std::vector<TableRow>& table : ListTables(text))
+    std::ranges::copy(ListRepeatedHeadingRows(table), std::back_inserter(repeated_heading_rows));
+  RemoveLayoutRows(words, text, repeated_heading_rows);
   std::ranges::stable_sort(words, {}, &ComparedWord::part);
 }
 

@@ -58,6 +58,7 @@ struct ComparedDocument {
   // without references to other documents.
   std::map<const char*, std::string> heading_labels;
   std::map<const char*, std::string> reference_labels;
+  std::vector<std::string_view> repeated_heading_rows;  // They are not in `words`.
 };
 
 // Returns the text of `words` with single spaces, and a line break between paragraphs.

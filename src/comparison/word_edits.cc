@@ -101,6 +101,19 @@ class EditAligner {
                      ScoreBoundary(new_words_, edit.new_end);
   }
 
+  // Such an insertion or deletion belongs to a value that changes its column in that row.
+  bool IsLastBorderOfRow(const RangePair& edit) const {
+    const WordSpan rest = edit.GetOldSize() > 0 ? old_words_.subspan(edit.old_begin)
+                                                : new_words_.subspan(edit.new_begin);
+    const size_t word_count = edit.GetOldSize() + edit.GetNewSize();
+    return word_count < rest.size() && rest[word_count].separator == Separator::kParagraph &&
+           std::ranges::all_of(
+               rest.first(word_count),
+               [](const ComparedWord& word) {
+                 return word.text == "|" && word.separator != Separator::kParagraph;
+               });
+  }
+
   // `min_begin` and `max_end` bound the old range. Of equal scores, the fewest renumberings win.
   Positions FindPositions(RangePair edit, size_t min_begin, size_t max_end) const {
     if (edit.GetOldSize() > 0 && edit.GetNewSize() > 0) return {edit, edit, edit};
@@ -111,7 +124,8 @@ class EditAligner {
     std::pair best_rank(ScoreEdit(edit), 0);
     int gained_match_count = 0;
     while (edit.old_end < max_end &&
-           AreAlignable(old_words_[edit.old_begin], new_words_[edit.new_begin])) {
+           AreAlignable(old_words_[edit.old_begin], new_words_[edit.new_begin]) &&
+           !IsLastBorderOfRow(edit)) {
       if (old_words_[edit.old_begin].key == new_words_[edit.new_begin].key) ++gained_match_count;
       if (old_words_[edit.old_end].key == new_words_[edit.new_end].key) --gained_match_count;
       edit = {edit.old_begin + 1, edit.old_end + 1, edit.new_begin + 1, edit.new_end + 1};

@@ -11,7 +11,9 @@
 namespace seqsplit {
 namespace {
 
-constexpr char kSectionWord[] = "(?i:(?:sub-?)?(?:sections?|clauses?|paragraphs?)|articles?|§)";
+// "SEC." can end a sentence about the commission, and "sec." one about seconds.
+constexpr char kSectionWord[] =
+    R"((?:(?i:(?:sub-?)?(?:sections?|clauses?|paragraphs?)|articles?|§)|\bSecs?\.))";
 constexpr char kAttachmentWord[] = "(?i:exhibit|schedule|annex|appendix|attachment)";
 
 // `attachment_word` is empty for a section.
@@ -59,7 +61,7 @@ int ParseRomanNumeral(std::string_view numeral) {
 std::optional<std::string> ParseHeading(std::string_view text) {
   static const TextPattern kHeading(
       std::string(
-          R"(^(?|()(?:(?:Section|SECTION|Clause|CLAUSE)\s+)?)"
+          R"(^(?|()(?:(?:Section|SECTION|Sec\.|Clause|CLAUSE)\s+)?)"
           R"((\d{1,2}(?:\.\d{1,2}){1,3}(?:[A-Z]\b)?\.?|\d{1,2}\.|\d{1,2}(?=[ \t]+[A-Z]{3})))"
           R"((?!\s+(?:USD|EUR|GBP|CAD|AUD|CHF|DAYS?|WEEKS?|MONTHS?|YEARS?|[A-Z]{3,9},? (?:19|20)\d\d)\b))"
           R"((?:\s|\xC2\xA0)*(?=(?:["(]|“)?[A-Z]|\([a-z]\)))"
@@ -67,7 +69,7 @@ std::optional<std::string> ParseHeading(std::string_view text) {
       kAttachmentWord + R"()\s+(?:"|“)?([A-Z]|[IVX]+|\d{1,2}(?:\.\d+)?)\b(?!(?:"|”)?,? +[a-z])))");
   // A sentence can start with a reference, as in "Article 3 shall survive".
   static const TextPattern kReference(
-      R"re(^(?:Article|Section|Clause|Exhibit|Schedule|Annex|Appendix|Attachment) (?:"|“)?[\w.]++(?:-\d++)?(?:"|”)?)re"
+      R"re(^(?:Article|Section|Sec\.|Clause|Exhibit|Schedule|Annex|Appendix|Attachment) (?:"|“)?[\w.]++(?:-\d++)?(?:"|”)?)re"
       R"((?:\(\w{1,4}\))*+(?: \([A-Z][^()\n]{1,80}+\))?+,? [a-z]{2})");
   const auto match = kHeading.FindFirstMatch(text);
   if (!match || kReference.OccursIn(text)) return std::nullopt;
@@ -93,13 +95,15 @@ std::set<std::string> ListCitedLabels(std::string_view text) {
 
 std::vector<SectionReference> ListSectionReferences(std::string_view text) {
   static const std::string kNumber = R"((\d+(?:\.\d+)*|(?!I [a-z])(?:[IVX]+|[A-Z])\b))";
-  static const std::string kQuotedLetter = R"re((?:(?:"|“)(?=\w{1,4}(?:-\d++)?[.,]?(?:"|”)))?)re";
-  static const TextPattern kFirst(std::string("(?<![A-Za-z])(?:(?:§)?(") + kSectionWord + ")|(" +
-                                  kAttachmentWord + R"()(s)?)(?:(?<=§)|\b)(?:[ \f]|\xC2\xA0)*)" +
-                                  kQuotedLetter + kNumber);
+  static const std::string kQuotedLetter =
+      R"re((?:(?:"|“|'|‘)(?=\w{1,4}(?:-\d++)?[.,]?(?:"|”|'|’)))?)re";
+  static const TextPattern kFirst(
+      std::string("(?<![A-Za-z])(?:(?:§)?(") + kSectionWord + ")|(" + kAttachmentWord +
+      R"()(s)?)(?:(?<=§)|(?<=\.)(?=(?: |\xC2\xA0)?\d)|\b)(?:[ \f]|\xC2\xA0)*)" + kQuotedLetter +
+      kNumber);
   // A number can have list items and a title, as in "Sections 3(a) and (b) (Fees) and 19".
   static const TextPattern kNext(
-      R"re(^(?:"|”)?(?:(?:,? (?:and|or) |, | )?\(\w{1,4}\))*+(?: \([A-Z][^()]{1,80}+\))?+)re"
+      R"re(^(?:"|”|'|’)?(?:(?:,? (?:and|or) |, | )?\(\w{1,4}\))*+(?: \([A-Z][^()]{1,80}+\))?+)re"
       R"((?:,?\s++((?i:and/or|and|or|through)|to|&)\s++|,\s))" +
       kQuotedLetter + kNumber);
   static const TextPattern kReferenceEnd(
@@ -110,7 +114,7 @@ std::vector<SectionReference> ListSectionReferences(std::string_view text) {
        kFirst.FindAllMatches(text)) {
     references.push_back({FormatLabel(attachment_word, number), whole});
     const bool is_plural = section_word.ends_with('s') || section_word.ends_with('S') ||
-                           !plural.empty() || whole.starts_with("§§");
+                           section_word == "Secs." || !plural.empty() || whole.starts_with("§§");
     while (const auto next = kNext.FindFirstMatch({references.back().text.end(), text.end()})) {
       const std::string_view conjunction = (*next)[1];
       const std::string_view next_number = (*next)[2];

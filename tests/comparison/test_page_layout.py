@@ -30,6 +30,7 @@ def build_pages(line_count, margin_format, margin_y, first_number=1):
 @pytest.mark.parametrize(
     "margin_format, margin_y, first_number",
     [
+        ("Supply Agreement {}", 30, 1),
         ("Supply Agreement - {}", 30, 1),
         ("Supply Agreement | {}", 30, 0),
         ("A-{}", 30, 1),

@@ -461,6 +461,8 @@ def test_rtf_white_text_is_read_only_on_its_own_background():
         (["auto", "auto", "808080"], "| Roof |  | [shaded] |"),
         (["D9D9D9", "D9D9D9", "auto"], "| Roof |  |  |"),
         (["auto", "D9D9D9", "D9D9D9"], "| Roof |  |  |"),
+        (["D9D9D9", "808080", "auto"], "| Roof | [shaded] |  |"),
+        (["D9D9D9", "auto", "D9D9D9"], "| Roof |  | [shaded] |"),
     ],
 )
 def test_word_cell_that_only_its_fill_marks_is_shaded(fills, expected):

@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from comparison.test_page_layout import build_pages
 from document_support import build_docx, build_paragraph, draw_pdf
 from known_issues import check_known_issue, mark_known_issue
 from local_cluster import run_seqsplit
@@ -37,11 +36,4 @@ def test_pdf_with_signature_blocks_equals_its_word_file(run_report):
 
     docx = build_docx(f"<w:tbl>{rows_xml}</w:tbl>")
     changes = run_report("compare", docx, draw_pdf(paint))["changes"]
-    check_known_issue(changes == [], changes)
-
-
-@mark_known_issue('without a separator, the number can be a title\'s own, as in "Apartment 2"')
-def test_footer_with_a_space_before_its_page_number_is_no_change(run_report):
-    files = [build_pages(line_count, "Supply Agreement {}", 30) for line_count in (20, 23)]
-    changes = run_report("compare", *files)["changes"]
     check_known_issue(changes == [], changes)

@@ -49,8 +49,8 @@ std::string FormatDocxTable(pugi::xml_node table,
   std::vector<std::shared_ptr<MergedCellText>> previous_cells;
   // With the count of the page breaks before each row.
   std::vector<std::pair<std::vector<std::shared_ptr<MergedCellText>>, size_t>> rows;
-  // A schedule marks cells by a fill alone. The fill of a whole row, or of all empty cells, is a
-  // style.
+  // A schedule marks cells by a fill alone. A fill that continues that of the row's label, or that
+  // all empty cells have, is a style.
   std::vector<std::shared_ptr<MergedCellText>> shaded_cells;
   bool has_blank_cell = false;
   for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
@@ -59,7 +59,8 @@ std::string FormatDocxTable(pugi::xml_node table,
         std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount),
         std::make_shared<MergedCellText>());
     size_t page_break_count = 0;  // Each cell records the breaks of its row.
-    bool has_plain_label = false;
+    bool has_label = false;
+    std::string_view label_fill;  // Empty once a cell after the row's first text has another.
     for (const pugi::xml_node cell : FindOutermostElements(row, "tc")) {
       const pugi::xml_node properties = cell.child("tcPr");
       const auto continues_merge = [&](const char* name) {
@@ -81,9 +82,12 @@ std::string FormatDocxTable(pugi::xml_node table,
         if (is_deleted) cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
         content = std::make_shared<MergedCellText>(std::move(cell_text));
         const bool is_shaded = IsShadingVisible(properties.child("shd"));
-        if (cells.empty()) {
-          has_plain_label = !is_shaded && !content->IsBlank();
-        } else if (has_plain_label && !is_deleted && content->IsBlank()) {
+        const std::string_view fill = properties.child("shd").attribute("fill").value();
+        if (!is_shaded || fill != label_fill) label_fill = {};
+        if (!has_label) {
+          has_label = !content->IsBlank();
+          if (is_shaded) label_fill = fill;
+        } else if (label_fill.empty() && !is_deleted && content->IsBlank()) {
           has_blank_cell |= !is_shaded;
           if (is_shaded) shaded_cells.push_back(content);
         }

@@ -573,3 +573,6 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The citation check misjudged a quoted redline, and fullwidth parentheses](quoted-notation-was-misjudged.md)
 - [A question over a matter omitted words and files silently](search-omitted-words-and-files.md)
 - [The quotations of an answer by sections were not checked](section-answer-had-unchecked-quotations.md)
+- [An archive of release 0.3.0 lacked an edited table, and nothing said so](released-archive-lacked-a-table-silently.md)
+- [`up --restore` was ready before the records had their copies](restored-cluster-was-ready-too-early.md)
+- [During an upgrade, complete lists lacked confirmed files](upgraded-node-missed-uploads.md)

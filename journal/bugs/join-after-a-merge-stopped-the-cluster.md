@@ -6,6 +6,10 @@
 
 **Fix.** A node uses no predecessor's tokens until it knows its cluster's ID. A merge also leaves the entry out, which alone would not help a cluster that has it already.
 
-**Limit.** A joining node of release 0.3.0 still does this to a cluster in which 0.3.0 made such a merge.
+A joining node of 0.3.0 still did this to a cluster in which 0.3.0 had made such a merge. A member with that entry now ignores a proof from the address of a node that is not upgraded.
 
-**Test.** `test_join_after_the_merge_of_an_own_archive_stops_no_member`.
+**Rejected.** Emptying the entry. That would travel in archives, and outrank the entry by which a real successor stops this cluster.
+
+**Cost.** Such a cluster is stopped only by a successor at the address of an upgraded member.
+
+**Tests.** `test_join_after_the_merge_of_an_own_archive_stops_no_member` and `test_released_node_that_joins_after_its_merge_stops_no_member`.

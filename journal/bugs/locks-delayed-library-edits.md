@@ -12,6 +12,8 @@ The first version asked only whether the waiting node reached the holder. The te
 
 A takeover is safe at any time: the earlier holder has the lower revision, and reports that its change is unconfirmed.
 
-**Limit.** A node that restarts before any other has noticed its crash keeps its locks for 15 s. Nodes of 0.3.0 do not yield.
+A node that restarted before any other had noticed its crash kept its locks for 15 s. A lock now also names its process, and a node releases those of its earlier ones in its first ten seconds with a lease.
+
+**Limit.** Nodes of 0.3.0 do not yield.
 
 **Tests.** `test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed` and `test_edit_takes_over_the_lock_of_a_crashed_node`. The third is `SlowProposerGetsASlotWhileAnotherProposesContinuously`.

@@ -13,6 +13,8 @@ Any other marker erases no object's last version, and no results, unless the obj
 
 **Cost.** A checklist that 0.3.0 deleted, or a table that it deleted with `keep_records`, returns from such inputs, with a warning that names it. Losing an edited one is worse.
 
-**Limit.** An archive that 0.3.0 wrote during an edit can have neither version, and then needs an earlier archive. A survivor of three nodes counts as complete, although it lags for seconds after an outage.
+No rule can avoid that. A checklist's edit and its deletion give one survivor the same catalog and the same records, if it gets no copy of the new version and 64 later changes displace the log lines.
+
+**Limit.** An archive that 0.3.0 wrote during an edit [can have neither version](released-archive-lacked-a-table-silently.md). A survivor of three nodes counts as complete, although it lags for seconds after an outage.
 
 **Test.** `test_survivor_erases_no_edited_object`.

@@ -5,7 +5,9 @@
 
 #include "cli/backup_files.h"
 #include "cli/backup_location.h"
+#include "cluster/replication/deletion_markers.h"
 #include "http_client/http_client.h"
+#include "restore/file_index.h"
 
 namespace seqsplit {
 namespace {
@@ -161,13 +163,23 @@ Status VerifyBackup(const fs::path& path, const Passphrase& passphrase) {
   std::optional<wire::ArchivedCluster> cluster;
   int64_t record_count = 0;
   bool has_authority_key = false;
+  FileIndex files;
+  std::vector<wire::CatalogEntry> markers;
   SEQSPLIT_RETURN_IF_ERROR(VisitArchiveEntries(path, passphrase, [&](wire::ArchiveEntry& entry) {
+    files.AddRecord(entry.record());
+    files.AddHolder(entry.record().metadata().response_id(), /*input_index=*/0);
+    if (entry.has_catalog_entry() && ParseConversationKey(entry.catalog_entry().key()))
+      markers.push_back(entry.catalog_entry());
     if (entry.has_cluster()) cluster = entry.cluster();
     record_count += entry.has_record() ? 1 : 0;
     has_authority_key |= entry.authority_file().name() == "ca.key";
     return Status();
   }));
   if (!cluster) return MakeError(ErrorCode::kDataCorrupt, "{} names no cluster", path.string());
+  files.AddEntries(markers, /*complete_time_ms=*/0);
+  files.KeepLastVersions();
+  for (const std::string& warning : files.ListLostVersionWarnings(*cluster, markers, 0))
+    fmt::print(stderr, "{}\n", warning);
   fmt::print("{} is intact: {} records of cluster {:016x} from {:%F %R} UTC, {} the CA's key.\n",
              path.string(), record_count, cluster->configuration().identity().cluster_id(),
              fmt::gmtime(cluster->started_unix_ms() / 1000),

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/wall_clock.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/network_summary.h"
@@ -331,6 +332,14 @@ void CheckLastBackup(Report& report, const ClusterEndpoints& endpoints) {
                   backup.value("record_count", 0), backup.value("key_id", ""),
                   backup.value("client_address", "")),
       "run `seqsplit backup`, or read `journalctl -u seqsplit-backup` if the timer is enabled");
+  // With right clocks, the age is never more than that by the wall clock.
+  const std::chrono::seconds wall_clock_age(ReadWallClockMs() / 1000 -
+                                            backup.value("completed_at", int64_t{0}));
+  if (wall_clock_age + std::chrono::hours(1) < age) {
+    Report::RecommendCheck(false, "time of the last backup",
+                           "a clock was wrong, so the backup can be older; set the clocks, and run "
+                           "`seqsplit backup`");
+  }
   if (backup.value("is_on_node_disk", false)) {
     Report::RecommendCheck(false, "backup location",
                            "the last archive is on a node's own disk, and would be lost with that "

@@ -17,6 +17,7 @@ namespace {
 constexpr std::chrono::milliseconds kChangePollInterval(250);
 constexpr int kChangePollsPerMaintenance = 4;
 constexpr int kChangePollsPerErasure = 20;
+constexpr int kLockReleasePassCount = 10;
 
 Result<std::vector<Matter>> ConvertEntries(const std::vector<MatterEntry>& entries) {
   return std::vector<Matter>(entries.begin(), entries.end());
@@ -390,6 +391,7 @@ void Library::RunMaintenance(const std::stop_token& stop_token) {
   RegistryEntries matter_entries;
   std::vector<MatterEntry> matters;
   std::condition_variable_any stop_condition;
+  int lock_release_count = 0;
   for (int64_t iteration = 0; !stop_token.stop_requested(); ++iteration) {
     const uint64_t new_change_count = tables_.ApplyChangeLogs().value_or(change_count);
     bool has_changed = std::exchange(change_count, new_change_count) != new_change_count;
@@ -404,6 +406,10 @@ void Library::RunMaintenance(const std::stop_token& stop_token) {
         for (const MatterEntry& matter : matters) matter_ids.insert(matter.id);
         tables_.DropUnusedTables(matter_ids, std::chrono::steady_clock::now());
         has_changed |= tables_.HasOutdatedTable();
+        // Another node can complete the earlier process's last proposal some seconds later.
+        if (lock_release_count < kLockReleasePassCount &&
+            revisions_.ReleaseLocksOfEarlierProcesses())
+          ++lock_release_count;
         std::ignore = EraseExpiredMatters(matters);
         if (const auto writes = writer_.FinishInterruptedWrites())
           has_changed |= tables_.ApplyUnfinishedWrites(*writes);

@@ -1,6 +1,7 @@
 #include "library/revision_allocator.h"
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -39,9 +40,10 @@ struct RevisionAllocator::Lock {
   std::string file_id;  // These two are set by RunCreation.
   std::string variant;
   std::string node_id;
+  uint64_t process_id = 0;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Lock, revision, expiry_cluster_time_ms, file_id,
-                                              variant, node_id)
+                                              variant, node_id, process_id)
 };
 
 struct RevisionAllocator::OwnerEntry {
@@ -69,6 +71,9 @@ struct RevisionAllocator::OwnerEntry {
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(OwnerEntry, revision, locks)
 };
+
+RevisionAllocator::RevisionAllocator(ClusterClient& client, std::string node_id)
+    : client_(client), node_id_(std::move(node_id)), process_id_(GenerateRandomNumber() | 1) {}
 
 Result<RevisionAllocator::OwnerEntry> RevisionAllocator::ChangeEntry(
     const std::string& owner_id, std::function<Status(OwnerEntry&)> change) {
@@ -119,8 +124,8 @@ Result<RevisionAllocator::Lock> RevisionAllocator::AcquireLock(const std::string
       if (!is_abandoned) continue;
       abandoned_revision = held.revision;
     }
-    const Result<OwnerEntry> changed =
-        ChangeEntry(owner_id, [=, node_id = node_id_](OwnerEntry& entry) -> Status {
+    const Result<OwnerEntry> changed = ChangeEntry(
+        owner_id, [=, node_id = node_id_, process_id = process_id_](OwnerEntry& entry) -> Status {
           if (entry.IsLocked(lock_key, time_ms) &&
               entry.locks[lock_key].revision != abandoned_revision)
             return MakeError(ErrorCode::kBusy, "It is locked.");
@@ -129,6 +134,7 @@ Result<RevisionAllocator::Lock> RevisionAllocator::AcquireLock(const std::string
           if (lock.variant != request.variant) lock = request;
           lock.revision = entry.revision;
           lock.node_id = node_id;
+          lock.process_id = process_id;
           lock.expiry_cluster_time_ms =
               time_ms + (request.file_id.empty() ? kLockLifetimeMs : kCreationLockLifetimeMs);
           entry.LimitLockCount(time_ms);
@@ -177,6 +183,29 @@ Status RevisionAllocator::CheckCreationIsOpen(const std::string& owner_id,
     if (entry.locks[ComputeDigest(lock_name)].file_id == file_id) return {};
     return MakeError(ErrorCode::kNotFound, "A concurrent upload has stored the file {}.", file_id);
   });
+}
+
+Status RevisionAllocator::ReleaseLocksOfEarlierProcesses() {
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kRevisionKeyPrefix}));
+  const auto is_abandoned = [node_id = node_id_, process_id = process_id_,
+                             time_ms = read.cluster_time_ms](const auto& item) {
+    const Lock& lock = item.second;
+    return lock.node_id == node_id && lock.process_id != 0 && lock.process_id != process_id &&
+           time_ms < lock.expiry_cluster_time_ms;
+  };
+  const auto release_locks = [is_abandoned](OwnerEntry& entry) {
+    for (auto& item : entry.locks) {
+      if (is_abandoned(item)) item.second.expiry_cluster_time_ms = 0;
+    }
+    return Status();
+  };
+  for (const auto& [key, value] : read.entries) {
+    if (std::ranges::any_of(OwnerEntry::ParseValue(value).locks, is_abandoned))
+      SEQSPLIT_RETURN_IF_ERROR(
+          ChangeEntry(key.substr(std::strlen(kRevisionKeyPrefix)), release_locks));
+  }
+  return {};
 }
 
 Status RevisionAllocator::RunWithLock(const std::string& owner_id, const std::string& lock_name,

@@ -9,8 +9,7 @@ namespace seqsplit {
 // latest revision and locks. Every write of it is an ordered change. Thread-safe.
 class RevisionAllocator {
  public:
-  RevisionAllocator(ClusterClient& client, std::string node_id)
-      : client_(client), node_id_(std::move(node_id)) {}
+  RevisionAllocator(ClusterClient& client, std::string node_id);
 
   // Returns a revision of at least `min_revision` that exceeds all earlier ones of the owner.
   Result<int64_t> AllocateRevision(const std::string& owner_id, int64_t min_revision);
@@ -33,6 +32,10 @@ class RevisionAllocator {
   Status CheckCreationIsOpen(const std::string& owner_id, const std::string& lock_name,
                              const std::string& file_id);
 
+  // Releases the locks that an earlier process of this node holds. The other nodes do not take them
+  // over, because they reach this one.
+  Status ReleaseLocksOfEarlierProcesses();
+
  private:
   struct Lock;
   struct OwnerEntry;
@@ -50,6 +53,7 @@ class RevisionAllocator {
 
   ClusterClient& client_;
   const std::string node_id_;
+  const uint64_t process_id_;
   TimedMutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
 };
 

@@ -30,7 +30,7 @@ class ArchiveSource final : public MergeSource {
       } else if (entry.has_catalog_entry()) {
         description.entries.push_back(std::move(*entry.mutable_catalog_entry()));
       } else if (entry.has_cluster()) {
-        const wire::ArchivedCluster& cluster = entry.cluster();
+        const wire::ArchivedCluster& cluster = description.archived_cluster = entry.cluster();
         description.configuration = cluster.configuration();
         description.cluster_time_ms = cluster.cluster_time_ms();
         description.latest_unix_ms = cluster.latest_unix_ms();

@@ -84,6 +84,43 @@ std::vector<std::string> FileIndex::KeepLastVersions() {
   return warnings;
 }
 
+std::set<std::string> FileIndex::ListLostVersionWarnings(
+    const wire::ArchivedCluster& cluster, std::span<const wire::CatalogEntry> entries,
+    size_t input_index) {
+  std::set<std::string> warnings;
+  if (cluster.release() != "0.3.0") return warnings;
+  const auto get_object_key = [](const Blob& blob) {
+    return blob.description + (blob.internal_file ? blob.internal_file->purpose : "");
+  };
+  const auto get_time = [](const Blob& blob) {
+    return blob.internal_file ? blob.internal_file->created_unix_ms : 0;
+  };
+  std::map<std::string, int64_t> latest_times;  // Of each object's versions that remain.
+  for (auto& [key, blob] : blobs_) {
+    if (blob.is_deleted || !IsWhole(blob)) continue;
+    int64_t& unix_ms = latest_times[get_object_key(blob)];
+    unix_ms = std::max(unix_ms, get_time(blob));
+  }
+  for (const wire::CatalogEntry& entry : entries) {
+    if (!IsBlobMarker(entry)) continue;
+    const Blob& blob = blobs_.at(entry.key());
+    if (!blob.is_deleted || blob.has_certain_marker ||
+        (!blob.input_indices.contains(input_index) &&
+         entry.record_created_unix_ms() < cluster.started_unix_ms()))
+      continue;
+    const auto latest = latest_times.find(get_object_key(blob));
+    if ((latest != latest_times.end() && latest->second >= get_time(blob)) ||
+        (blob.internal_file && deletion_keys_.contains(FormatStepMarkerKey(*blob.internal_file))))
+      continue;
+    const std::string owner_id = GetPrincipalOwner(ParseConversationKey(entry.key()).value().first);
+    warnings.insert(fmt::format(
+        "Warning: the archive can lack {}, which was edited or deleted while release 0.3.0 wrote "
+        "it. Restore or merge it together with another archive.",
+        blob.description.empty() ? "a file, table or checklist of " + owner_id : blob.description));
+  }
+  return warnings;
+}
+
 void FileIndex::AddHolder(const std::string& response_id, size_t input_index) {
   const auto record = records_.find(response_id);
   if (record != records_.end() && record->second.is_manifest)

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/archive.pb.h"
 #include "cluster/merge.pb.h"
 #include "library/library_reader.h"
 
@@ -39,6 +40,13 @@ class FileIndex {
   std::vector<std::string> KeepLastVersions();
   void GroupVersions();
   void MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index);
+
+  // Release 0.3.0 erased an edited object's earlier version during a backup too, whose archive can
+  // then have neither. Returns the warnings for the input that has `cluster` and `entries`. Call it
+  // after KeepLastVersions.
+  std::set<std::string> ListLostVersionWarnings(const wire::ArchivedCluster& cluster,
+                                                std::span<const wire::CatalogEntry> entries,
+                                                size_t input_index);
 
   RecordRole ClassifyRecord(const std::string& response_id);
 

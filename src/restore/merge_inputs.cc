@@ -204,8 +204,13 @@ Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options
   for (const std::string& warning : result->files_.KeepLastVersions())
     result->ReportWarning(warning);
   result->files_.GroupVersions();
-  for (size_t index = 0; const Input& input : result->inputs_)
-    result->files_.MarkKeptFiles(input.description.entries, index++);
+  for (size_t index = 0; const Input& input : result->inputs_) {
+    const SourceDescription& source = input.description;
+    for (const std::string& warning :
+         result->files_.ListLostVersionWarnings(source.archived_cluster, source.entries, index))
+      result->ReportWarning(warning);
+    result->files_.MarkKeptFiles(source.entries, index++);
+  }
   std::ranges::stable_sort(result->inputs_, std::greater(), [](const Input& input) {
     return std::pair(input.restore_version, input.description.cluster_time_ms);
   });

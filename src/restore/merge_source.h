@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/archive.pb.h"
 #include "base/error.h"
 #include "cluster/replication.pb.h"
 
@@ -17,7 +18,8 @@ struct SourceDescription {
   std::filesystem::path path;
   std::filesystem::path file_directory;  // Has the CA and the vocabularies, as a node's does.
   bool is_archive = false;
-  std::string node_id;  // Empty unless the source has a state file.
+  wire::ArchivedCluster archived_cluster;  // Empty unless `is_archive`.
+  std::string node_id;                     // Empty unless the source has a state file.
   wire::Configuration configuration;
   int64_t cluster_time_ms = 0;
   int64_t latest_unix_ms = 0;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "backup/archive.h"
+#include "base/wall_clock.h"
 #include "cluster/merge/merge_rules.h"
 #include "store/record_store.h"
 
@@ -43,9 +44,11 @@ class RestoredStoreTest : public testing::Test {
 
   fs::path CreatePath() { return directory_ / std::to_string(++path_count_); }
 
-  fs::path WriteArchive(int64_t cluster_time_ms, std::vector<wire::ArchiveEntry> entries) {
+  fs::path WriteArchive(int64_t cluster_time_ms, std::vector<wire::ArchiveEntry> entries,
+                        int64_t latest_unix_ms = 0) {
     fs::path path = CreatePath();
     entries.emplace_back().mutable_cluster()->set_cluster_time_ms(cluster_time_ms);
+    entries.back().mutable_cluster()->set_latest_unix_ms(latest_unix_ms);
     ArchiveWriter writer = ArchiveWriter::Create(path, std::nullopt).value();
     for (const wire::ArchiveEntry& entry : entries) EXPECT_TRUE(writer.AppendEntry(entry));
     EXPECT_TRUE(writer.Commit());
@@ -85,6 +88,24 @@ TEST_F(RestoredStoreTest, RecordsExpireByTheGreatestClusterTimeAndNotByTheAgeOfT
               testing::SizeIs(1));
   EXPECT_THAT(RestoreArchives({archive, WriteArchive(31 * kDayMs, {})}).records,
               testing::IsEmpty());
+}
+
+TEST_F(RestoredStoreTest, ClockThatWasAheadCountsOnlyUpToNowOrToItsLatestRecord) {
+  const int64_t unix_ms = ReadWallClockMs();
+  wire::ArchiveEntry record = BuildRecord("record", 1);
+  wire::RecordMetadata& metadata = *record.mutable_record()->mutable_metadata();
+  metadata.set_created_unix_ms(unix_ms - kDayMs);
+  const auto restore_record = [&] {
+    return RestoreArchives({WriteArchive(100 * kDayMs, {record}, unix_ms + 400 * kDayMs)}, unix_ms);
+  };
+  // By both of the archive's times, the record is older than its markers' lifetime.
+  const StoreSnapshot snapshot = restore_record();
+  EXPECT_THAT(snapshot.records, testing::SizeIs(1));
+  EXPECT_LE(snapshot.state.latest_unix_ms(), ReadWallClockMs());
+
+  metadata.set_generation_id(8);
+  metadata.set_created_unix_ms(unix_ms + 10 * kDayMs);
+  EXPECT_EQ(restore_record().state.latest_unix_ms(), metadata.created_unix_ms() + 1);
 }
 
 TEST_F(RestoredStoreTest, TheLongestCopyGetsTheKeyDecisionOfAShorterOne) {

@@ -242,3 +242,4 @@ def test_backup_through_a_node_whose_clock_is_ahead_ages(start_cluster, tmp_path
     cluster.start_node(ahead)
     cluster.run_command("backup", "--output", tmp_path / "office.backup")
     wait_until(lambda: other.request_json("/v1/admin/backup")["last_backup"]["age_s"] >= 1, 10)
+    assert "the backup can be older" in cluster.run_command("doctor", check=False).stdout

@@ -130,7 +130,7 @@ def test_merged_expiry_counts_from_the_merge(old_cluster, start_cluster, tmp_pat
     assert time.monotonic() - merge_time >= period_s
 
 
-def test_join_after_the_merge_of_an_own_archive_stops_no_member(old_cluster, tmp_path):
+def merge_own_archive(old_cluster, tmp_path):
     def delete_conversations(user):
         for index in range(75):
             user.request_json("DELETE", f"/v1/records/conversations/{index}")
@@ -141,6 +141,10 @@ def test_join_after_the_merge_of_an_own_archive_stops_no_member(old_cluster, tmp
         list(executor.map(delete_conversations, users))
     old_cluster.run_command("backup", "--output", tmp_path / "archive")
     old_cluster.run_command("merge", tmp_path / "archive")
+
+
+def test_join_after_the_merge_of_an_own_archive_stops_no_member(old_cluster, tmp_path):
+    merge_own_archive(old_cluster, tmp_path)
     nodes = list(old_cluster.nodes)
     for index in range(3):
         nodes.append(old_cluster.describe_new_node(f"spare{index}"))

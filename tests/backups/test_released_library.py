@@ -2,18 +2,24 @@
 
 import json
 import os
+import re
+import signal
+import subprocess
+import time
 
 import local_cluster
 import pytest
 from audit_support import list_entries
 from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser
-from local_cluster import wait_until
+from local_cluster import run_seqsplit, wait_until
 from review_support import MatterEditor
 
 from backups.restore_support import stop_nodes
 from backups.test_library_merges import restore_cluster
 from backups.test_library_released_nodes import upgrade_nodes
+from backups.test_library_sequences import has_first_page
+from backups.test_merged_files import merge_own_archive
 
 RELEASED_BINARY_PATH = os.environ.get("SEQSPLIT_RELEASED_BINARY")
 pytestmark = pytest.mark.skipif(
@@ -32,6 +38,32 @@ def start_released_cluster(start_cluster, monkeypatch):
         return cluster, editor
 
     return start_cluster_with_editor
+
+
+def write_archive_during_table_edits(cluster, editor, table_ids, path):
+    for table_id in table_ids:
+        editor.write_table(table_id, "Draft")
+    editor.user.upload_file(None, bytes(24 << 20), purpose="seqsplit.data")
+    command = [RELEASED_BINARY_PATH, "backup", "--output", path, "--cluster", cluster.cluster_file]
+
+    def edit_tables_after_first_page():
+        """Returns false if the pause came too late."""
+        with subprocess.Popen(command) as backup:
+            while backup.poll() is None and not has_first_page(path):
+                time.sleep(0.001)
+            backup.send_signal(signal.SIGSTOP)
+            try:
+                # The first page has the manifests, and precedes most parts.
+                paths = path.parent.glob(f"{path.name}*.partial")
+                is_early = any(path.stat().st_size < 6 << 20 for path in paths)
+                for table_id in table_ids if is_early else []:
+                    editor.write_table(table_id, "Final")
+            finally:
+                backup.send_signal(signal.SIGCONT)
+        assert backup.returncode == 0
+        return is_early
+
+    wait_until(edit_tables_after_first_page, 60)
 
 
 def test_released_node_treats_a_replaced_file_as_deleted(start_released_cluster, tmp_path):
@@ -136,3 +168,37 @@ def test_survivor_erases_no_edited_object(start_released_cluster, start_cluster,
     restored.run_command("keys", "confirm", "--all")
     editor.user.node = restored.nodes[0]
     check_objects()
+
+
+def test_archive_names_the_tables_that_edits_erased_from_it(
+    start_released_cluster, start_cluster, tmp_path
+):
+    old, editor = start_released_cluster(node_count=2)
+    path, table_ids = tmp_path / "office.backup", {f"rev_{index}" for index in range(8)}
+    write_archive_during_table_edits(old, editor, table_ids, path)
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", path, editor.user)
+    lost_ids = table_ids - editor.list_names("reviews").keys()
+    assert lost_ids
+    outputs = [run_seqsplit("backup", "--verify", path), new.run_command("merge", path)]
+    for output in outputs:
+        assert set(re.findall('can lack a change of "(rev_.)"', output.stderr)) == lost_ids
+
+
+def test_released_node_that_joins_after_its_merge_stops_no_member(start_released_cluster, tmp_path):
+    cluster, _ = start_released_cluster(node_count=3)
+    merge_own_archive(cluster, tmp_path)
+    upgrade_nodes(cluster, cluster.nodes)
+    for index in range(3):
+        joiner = cluster.describe_new_node(f"spare{index}")
+        joiner.command[0] = RELEASED_BINARY_PATH
+        cluster.start_node(joiner, wait_until_ready=False)
+        wait_until(lambda: joiner.is_ready() or has_rejection(cluster))  # noqa: B023
+        if has_rejection(cluster):
+            break
+    upgrade_nodes(cluster, [joiner])
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+
+
+def has_rejection(cluster):
+    return "which a restore has replaced" in cluster.log_path.read_text()

@@ -8,3 +8,10 @@ def test_list_continues_after_a_deleted_record_whose_holders_have_restarted():
     output = run_disabled_test("replication_test", "DeletedRecordWhoseHoldersHaveRestarted")
     check_known_issue("kNotFound" not in output, output)
     assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("a store of 0.3.0 does not report the times of its restored records")
+def test_bulk_deletion_during_an_upgrade_keeps_later_records_of_a_predecessor():
+    output = run_disabled_test("replication_test", "MarkerOfAnUnfinishedUpgradeKeepsLaterRecords")
+    check_known_issue("the later record is erased" not in output, output)
+    assert "PASSED  ] 1 test" in output

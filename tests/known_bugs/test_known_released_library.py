@@ -49,3 +49,16 @@ def test_backup_works_after_the_removal_of_a_released_node(start_released_cluste
     flags = ["--output", tmp_path / "office.backup", "--retry-timeout-s", 3]
     result = cluster.run_command("backup", *flags, check=False)
     check_known_issue(result.returncode == 0, result.stderr)
+
+
+@mark_known_issue("0.3.0 erases the earlier version, and the backup has passed the later one")
+def test_archive_has_a_table_that_was_edited_during_it(
+    start_released_cluster, start_cluster, tmp_path
+):
+    old, editor = start_released_cluster(node_count=2)
+    path, table_ids = tmp_path / "office.backup", {f"rev_{index}" for index in range(8)}
+    test_released_library.write_archive_during_table_edits(old, editor, table_ids, path)
+    stop_nodes(old)
+    restore_cluster(start_cluster, "new", path, editor.user)
+    names = editor.list_names("reviews")
+    check_known_issue(names.keys() == table_ids, names)

@@ -217,7 +217,8 @@ def test_library_works_after_the_removal_of_an_emptied_node_with_another_off(
     wait_until(joined.is_ready)
     # The joined store counts once it is verified, which takes a lease's duration with a node off.
     request = ("POST", f"{editor.files_path}/{file_id}", {"attributes": {"state": "final"}})
-    wait_until(lambda: editor.user.open_url(*request).status == 200)
+    wait_until(lambda: joined.request_json("/v1/cluster")["storage"]["is_voting"], 10)
+    editor.request_json(*request)
     # The three machines that are missing now can have every copy of a manifest.
     other.stop()
     with editor.user.open_url(

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -128,22 +129,29 @@ def test_table_is_readable_during_verdicts_with_two_of_five_nodes_off(start_clus
         writer.result()
 
 
-def test_edit_takes_over_the_lock_of_a_crashed_node(start_cluster):
+@pytest.mark.parametrize("restarts_node", [False, True])
+def test_edit_takes_over_the_lock_of_a_crashed_node(start_cluster, restarts_node):
     cluster = start_cluster()
-    editor = create_editor(cluster)
+    editor, fault_event = create_editor(cluster), threading.Event()
 
     def repeat_edit(checklist_id):
         with contextlib.suppress(OSError):
             while True:
                 editor.write_checklist(checklist_id, "Before", node=cluster.nodes[2])
         start_time = time.monotonic()
+        fault_event.wait()
         editor.write_checklist(checklist_id, "After")
         return time.monotonic() - start_time
 
     with ThreadPoolExecutor(4) as executor:
         durations_s = executor.map(repeat_edit, [f"chk_{index}" for index in range(4)])
         wait_until(lambda: len(editor.list_names("checklists")) == 4)
-        cluster.nodes[2].stop()
+        try:
+            cluster.nodes[2].stop()
+            if restarts_node:
+                cluster.start_node(cluster.nodes[2])
+        finally:
+            fault_event.set()
     assert max(durations_s) < 14  # A lock lasts 15 s.
 
 
@@ -194,10 +202,12 @@ def test_upload_that_a_crash_leaves_unannounced_is_listed_and_stored_once(networ
     assert editor.user.list_file_ids(editor.matter_id) == {listed["id"]}
 
 
-def test_slow_upload_does_not_restore_the_deleted_file_of_its_repeat(network):
+@pytest.mark.parametrize("deletes_file", [True, False], ids=["deletion", "update"])
+def test_slow_upload_undoes_no_change_of_the_file_of_its_repeat(network, deletes_file):
     testbed, nodes, editor = network
-    body, headers = encode_form(os.urandom(6 << 20))
-    request, headers = ("POST", editor.files_path, body), headers | {"Idempotency-Key": "first"}
+    attributes = json.dumps({"path": "a.txt", "state": "draft"})
+    body, headers = encode_form(os.urandom(6 << 20), attributes=attributes)
+    request = ("POST", editor.files_path, body)
 
     def send_first_upload():
         with testbed.enter_host("node2"):
@@ -208,11 +218,16 @@ def test_slow_upload_does_not_restore_the_deleted_file_of_its_repeat(network):
         first = executor.submit(send_first_upload)
         wait_until(lambda: count_records(nodes[:2]) > 0)
         file_id = editor.user.request_json(*request, headers=headers)["id"]
-        editor.user.delete_file(editor.matter_id, file_id)
+        if deletes_file:
+            editor.user.delete_file(editor.matter_id, file_id)
+        else:
+            editor.set_file_state(file_id, "signed")
         assert not first.done()
         testbed.set_link("node2", rate_mbit=1000)
     assert first.result()["id"] == file_id
-    assert [editor.list_files(node=node) for node in nodes] == [[]] * 3
+    for node in nodes:
+        listed_attributes = [file["attributes"] for file in editor.list_files(node=node)]
+        assert listed_attributes == ([] if deletes_file else [{"state": "signed"}])
 
 
 def test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed(network):

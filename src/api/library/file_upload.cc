@@ -241,6 +241,22 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
   return file;
 }
 
+// `stored` is the result of `upload`, which a repeat has overtaken with another blob. The upload
+// counts as the earlier one, so it sets no attribute that the repeat or a later update has set.
+Result<FileInfo> AddOmittedAttributes(const LibraryUser& user, Library& library, Upload upload,
+                                      const FileInfo& stored) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests,
+                            ListAllManifests(library.GetClient(), stored.owner_id, stored.id));
+  json attributes = json::parse(upload.file.attributes_json);
+  for (const FileInfo& manifest : manifests) {
+    if (manifest.blob_id != manifests.back().blob_id) continue;
+    const json other_attributes = json::parse(manifest.attributes_json);
+    for (const auto& [name, value] : other_attributes.items()) attributes.erase(name);
+  }
+  upload.file.attributes_json = attributes.dump();
+  return UpdateEqualFile(user, library, upload, stored.id);
+}
+
 // A repeat that overlaps the first upload waits for its lock, or writes the same file.
 ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Library& library,
                                                Upload upload, const FileText& text) {
@@ -268,7 +284,7 @@ ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Li
   if (status || !*file) return *std::move(file);
   // The lock was taken over, so the file can have the blob of a repeat, with other attributes.
   SEQSPLIT_RETURN_IF_ERROR(locks.RunExclusively(uploaded.owner_id, lock_name, 0, [&](int64_t) {
-    const auto updated = UpdateEqualFile(GetLibraryUser(context), library, upload, (*file)->id);
+    const auto updated = AddOmittedAttributes(GetLibraryUser(context), library, upload, **file);
     if (updated || updated.error().code != ErrorCode::kNotFound) file = updated;
     return Status();
   }));

@@ -104,9 +104,7 @@ wire::CatalogEntry BuildRecordTimeEntry(uint64_t cluster_id, int64_t cluster_tim
   return entry;
 }
 
-std::optional<RecordTimes> ListRecordTimes(const Catalog& catalog) {
-  if (catalog.Find(wire::CatalogEntry::REGISTRY, kHasRecordTimesKey) == nullptr)
-    return std::nullopt;
+RecordTimes ListRecordTimes(const Catalog& catalog) {
   RecordTimes times;
   for (const auto& [key, digits] : catalog.ListRegistry(kRecordTimeKeyPrefix)) {
     uint64_t cluster_id = 0;

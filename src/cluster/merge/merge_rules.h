@@ -22,7 +22,8 @@ inline constexpr const char* kRestoreKeyPrefix = "restore/";
 // Followed by a cluster's ID. The value is the greatest cluster time at which that cluster created
 // a record of the inputs of this one's restore and merges.
 inline constexpr const char* kRecordTimeKeyPrefix = "record_time/";
-// Written by a restore that writes those entries. Restores of release 0.3.0 did not.
+// Written by a restore that writes those entries. After one of release 0.3.0, each store writes
+// them for its own records once it is upgraded.
 inline constexpr const char* kHasRecordTimesKey = "has_record_times";
 
 // Of two entries for one cluster, the one with the greater time prevails.
@@ -30,8 +31,7 @@ wire::CatalogEntry BuildRecordTimeEntry(uint64_t cluster_id, int64_t cluster_tim
 
 using RecordTimes = std::map<uint64_t, int64_t>;  // By cluster ID.
 
-// Returns nothing without kHasRecordTimesKey.
-std::optional<RecordTimes> ListRecordTimes(const Catalog& catalog);
+RecordTimes ListRecordTimes(const Catalog& catalog);
 
 // Followed by a person's ID, this is the registry key by which a restored cluster states that the
 // person has deleted every copy of `file_id` that they could. The value is its restore version.

@@ -75,6 +75,24 @@ TEST(BlobRecordsTest, ListAwaitsTheThirdCopiesAfterJoinsWithANodeOff) {
   }
 }
 
+TEST(BlobRecordsTest, ListAwaitsTwoLateStoresWhileANodeRunsAnEarlierRelease) {
+  TestCluster cluster(5);
+  cluster.runs_earlier_release = true;
+  const std::string id = StorePart(cluster, "vs_1", "a");
+  const std::vector<int> holders = cluster.ListHolders(id);
+  cluster.Crash(holders[2]);
+  cluster.ExecuteOperation(holders[2], EraseStoredRecord{id});
+  cluster.stalled_lanes = {Lane::kRepair};
+  cluster.Start(holders[2]);
+  cluster.RunFor(6s);
+  for (const int index : {0, 1}) cluster.GetNode(holders[index]).is_paused = true;
+  cluster.stalled_lanes.clear();
+  const CallId call_id = cluster.StartCall(holders[2], ListRecordsCall{GetBlobPrincipal("vs_1")});
+  cluster.RunFor(300ms);
+  for (const int index : {0, 1}) cluster.GetNode(holders[index]).is_paused = false;
+  EXPECT_THAT(std::get<RecordsListed>(cluster.WaitForEvent(call_id)).records, SizeIs(1));
+}
+
 TEST(BlobRecordsTest, AuditSegmentOutlastsAPeriodThatGrewWhileItsHoldersWereCutOff) {
   TestCluster cluster(7);
   const auto set_period = [&](int index, const char* day_count) {

@@ -359,12 +359,21 @@ TEST(ConversationDeletionTest, MarkerOfATrialRestoreKeepsLaterRecordsOfAnOpenGen
 
 // A clock of the trial was a day ahead, and its deletion follows `idle_time` of cluster time in
 // which the original was off. Returns true if the merged deletion keeps a later record.
-bool DoesTrialDeletionKeepLaterRecord(Duration idle_time) {
+enum class RestoreKind : uint8_t { kCurrentRelease, kEarlierRelease, kUnfinishedUpgrade };
+bool DoesTrialDeletionKeepLaterRecord(Duration idle_time, RestoreKind kind) {
   TestCluster original(3);
+  // Only its cluster time shows that this record precedes the deletion.
+  original.unix_ms += 3'600'000;
   const std::string id = original.CreateClosedRecord(0, 2);
+  original.unix_ms -= 3'600'000;
   TestCluster trial(3);
+  trial.runs_earlier_release = kind == RestoreKind::kUnfinishedUpgrade;
   trial.RestartOnly({});
+  WriteStoredRecord write;
+  write.request.set_response_id(id);
+  *write.request.mutable_copy() = original.ReadCopy(0, id).value();
   for (int index = 0; index < 3; ++index) {
+    trial.ExecuteOperation(index, write);
     trial.EditStoreState(index, [&](wire::StoreState& state) {
       state.mutable_voter()->mutable_configuration()->mutable_identity()->set_cluster_id(77);
       state.set_latest_unix_ms(trial.unix_ms + 86'400'000);
@@ -372,14 +381,21 @@ bool DoesTrialDeletionKeepLaterRecord(Duration idle_time) {
   }
   const StoreSnapshot snapshot = original.GetNode(1).store->LoadSnapshot();
   std::vector<wire::CatalogEntry> entries = snapshot.catalog;
-  // A restore adds these two.
-  entries.push_back(
+  wire::CatalogEntry entry =
       BuildRecordTimeEntry(snapshot.state.voter().configuration().identity().cluster_id(),
-                           snapshot.state.cluster_time_ms()));
-  entries.emplace_back(entries.back()).set_key(kHasRecordTimesKey);
+                           snapshot.state.cluster_time_ms());
+  if (kind == RestoreKind::kCurrentRelease) {
+    entries.push_back(entry);
+    entries.emplace_back(entry).set_key(kHasRecordTimesKey);
+  } else {
+    entry.set_value(fmt::format("{:020}", trial.unix_ms));
+    entry.set_key(kRestoreKeyPrefix + entry.value());
+    entries.push_back(entry);
+  }
   RestartWithEntries(trial, entries);
   trial.RunFor(idle_time);
   DeleteRecordsWithoutConversation(trial, 1);
+  EXPECT_THAT(trial.ListHolders(id), IsEmpty());
 
   original.RunFor(10s);
   original.unix_ms = std::max(original.unix_ms, trial.unix_ms + 1000);
@@ -390,11 +406,19 @@ bool DoesTrialDeletionKeepLaterRecord(Duration idle_time) {
 }
 
 TEST(ConversationDeletionTest, MarkerOfATrialRestoreKeepsLaterRecordsAfterAClockWasAhead) {
-  EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(0s));
+  using enum RestoreKind;
+  for (const RestoreKind kind : {kCurrentRelease, kEarlierRelease, kUnfinishedUpgrade})
+    EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(0s, kind));
 }
 
 TEST(ConversationDeletionTest, MarkerKeepsLaterRecordsOfAPredecessorThatWasOff) {
-  EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(30s)) << "the later record is erased";
+  for (const RestoreKind kind : {RestoreKind::kCurrentRelease, RestoreKind::kEarlierRelease})
+    EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(30s, kind)) << "the later record is erased";
+}
+
+TEST(ConversationDeletionTest, DISABLED_MarkerOfAnUnfinishedUpgradeKeepsLaterRecords) {
+  EXPECT_TRUE(DoesTrialDeletionKeepLaterRecord(30s, RestoreKind::kUnfinishedUpgrade))
+      << "the later record is erased";
 }
 
 TEST(ConversationDeletionTest, EmptyIdErasesAnAbsentRecordAfterACrashOfAllNodes) {

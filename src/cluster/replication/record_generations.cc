@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cluster/catalog/retention_entries.h"
+#include "cluster/earlier_release.h"
 #include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
 #include "cluster/merge/merge_rules.h"
@@ -43,6 +44,23 @@ uint64_t DrawGenerationId(ReplicationContext& context, const std::string& princi
 // the restore knew. No record with a generation ID has the cluster ID 0.
 uint64_t ComputePreRestoreGenerationId() { return ComputeClusterGenerationId(0, std::nullopt); }
 
+// Returns nothing unless the entries cover every record that a restore or a merge has brought.
+std::optional<RecordTimes> ListCompleteRecordTimes(const ReplicationContext& context) {
+  const Catalog& catalog = context.catalog;
+  if (catalog.Find(wire::CatalogEntry::REGISTRY, kHasRecordTimesKey) == nullptr &&
+      (FindRestoreVersion(catalog) == 0 || HasEarlierStorageNode(context.view)))
+    return std::nullopt;
+  return ListRecordTimes(catalog);
+}
+
+bool IsEarlierEpochId(const ReplicationContext& context, uint64_t generation_id) {
+  const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
+  for (uint32_t epoch = 0; epoch < identity.epoch(); ++epoch) {
+    if (generation_id == ComputeClusterGenerationId(identity.cluster_id(), epoch)) return true;
+  }
+  return false;
+}
+
 std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& context,
                                                  const std::string& principal,
                                                  int first_readable_rotation) {
@@ -63,8 +81,7 @@ std::vector<uint64_t> ListDeletableGenerationIds(const ReplicationContext& conte
     if (cluster_id != 0 && cluster_id != identity.cluster_id())
       ids.push_back(ComputeClusterGenerationId(cluster_id, std::nullopt));
   }
-  for (const auto& [cluster_id, time_ms] :
-       ListRecordTimes(context.catalog).value_or(RecordTimes())) {
+  for (const auto& [cluster_id, time_ms] : ListRecordTimes(context.catalog)) {
     const uint64_t id = ComputeClusterGenerationId(cluster_id, std::nullopt);
     if (cluster_id != identity.cluster_id() && std::ranges::count(ids, id) == 0) ids.push_back(id);
   }
@@ -166,14 +183,15 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
       AppendSuccessor(HashConversation(call.successor_conversation), markers[0]);
     return markers;
   }
-  const std::optional<RecordTimes> record_times = ListRecordTimes(context.catalog);
+  const std::optional<RecordTimes> record_times = ListCompleteRecordTimes(context);
   for (const uint64_t id :
        ListDeletableGenerationIds(context, call.principal, scoped.first_readable_rotation)) {
     const wire::CatalogEntry* generation = context.catalog.Find(
         wire::CatalogEntry::GENERATION, FormatGenerationKey(call.principal, id));
     const int64_t covered_time_ms =
-        record_times ? SelectCoveredTime(*record_times, id, scoped.first_readable_rotation > 0)
-                     : context.clock.GetTimeMs();
+        record_times && !IsEarlierEpochId(context, id)
+            ? SelectCoveredTime(*record_times, id, scoped.first_readable_rotation > 0)
+            : context.clock.GetTimeMs();
     const auto add_marker = [&](uint64_t scope) {
       const std::string key = FormatConversationKey(call.principal, id + scope);
       const wire::CatalogEntry* marker = context.catalog.Find(wire::CatalogEntry::DELETION, key);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "cluster/catalog/configuration_change.h"
+#include "cluster/earlier_release.h"
 #include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
 
@@ -97,6 +98,11 @@ std::optional<Result<RecordPage>> RecordListing::Poll() {
 
   std::vector<NodeId> missing_nodes = ListMissingNodes();
   const bool is_complete = IsComplete(missing_nodes);
+  // Release 0.3.0 confirms a file before its third copy, so two late stores can be its only
+  // holders.
+  if (is_complete && !has_all_replies && now < deadline_ &&
+      std::ssize(missing_nodes) >= kCommitMachineCount && HasEarlierStorageNode(context_.view))
+    return std::nullopt;
   const bool has_required_replies = is_complete || HasRequiredReplies(missing_nodes);
   if (!position_id.empty() && has_required_replies) {
     if (is_complete) return std::unexpected(MakeNotFoundError(position_id));

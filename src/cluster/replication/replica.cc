@@ -5,6 +5,7 @@
 
 #include "cluster/audit_keys.h"
 #include "cluster/library_keys.h"
+#include "cluster/merge/merge_rules.h"
 #include "cluster/replication/copy_transfer.h"
 #include "cluster/replication/key_quorum.h"
 #include "cluster/replication/record_generations.h"
@@ -100,6 +101,17 @@ void RestoreGenerationEntry(ReplicationContext& context, const wire::RecordMetad
                                       FormatGenerationKey(record.principal(), id)) == nullptr) {
     context.catalog.MergeEntry(BuildGenerationEntry(context, record.principal(), id));
   }
+}
+
+// Restores and merges of release 0.3.0 did not write the entry; see kRecordTimeKeyPrefix.
+void RestoreRecordTimeEntry(ReplicationContext& context, const wire::RecordMetadata& record) {
+  const uint64_t cluster_id = context.storage_set.GetConfiguration().identity().cluster_id();
+  if (record.generation_id() == 0 || cluster_id == 0 || record.created_cluster_id() == cluster_id)
+    return;
+  const wire::CatalogEntry entry =
+      BuildRecordTimeEntry(record.created_cluster_id(), record.created_cluster_time_ms());
+  const wire::CatalogEntry* held = context.catalog.Find(entry.kind(), entry.key());
+  if (held == nullptr || held->version() < entry.version()) context.catalog.MergeEntry(entry);
 }
 
 // The event of a write that changed nothing can precede the save of locations that `index` has.
@@ -591,6 +603,7 @@ void Replica::TrackRecord(const wire::RecordSummary& summary) {
     unfinished_background_ids_.insert(record.response_id());
   if (AwaitsKeyDecision(context_.catalog, record)) undecided_ids_.insert(record.response_id());
   RestoreGenerationEntry(context_, record);
+  RestoreRecordTimeEntry(context_, record);
 }
 
 void Replica::ApplyMarkers(const wire::RecordSummary& summary) {

@@ -154,6 +154,7 @@ class TestCluster {
                                                    .incarnation = nodes_[peer].incarnation,
                                                    .is_reachable = IsConnected(index, peer),
                                                    .is_draining = nodes_[peer].is_draining};
+        nodes_[index].view.nodes[GetName(peer)].number_rule_version = runs_earlier_release ? 0 : 1;
       }
     }
   }
@@ -262,8 +263,9 @@ class TestCluster {
 
   int64_t unix_ms = 1'800'000'000'000;
   bool creates_temporary_records = false;
-  std::string api_metadata;      // Of new records.
-  std::set<Lane> stalled_lanes;  // Their messages never arrive.
+  bool runs_earlier_release = false;  // The views state it from their next update.
+  std::string api_metadata;           // Of new records.
+  std::set<Lane> stalled_lanes;       // Their messages never arrive.
   std::function<bool(int sender, int receiver, const wire::ReplicationMessage&)> drops_message =
       [](int, int, const auto&) { return false; };
   int64_t sent_byte_count = 0;

@@ -43,3 +43,8 @@ def request_value(cluster, text, name, value_type, uses_tool):
 def test_answer_has_the_value_of_the_text(cluster, text, name, expected, uses_tool):
     value_type = "string" if isinstance(expected, str) else "number"
     assert request_value(cluster, text, name, value_type, uses_tool) == expected
+
+
+def test_identifier_with_a_leading_zero_keeps_its_digits(cluster):
+    text = "The address is 5 Main St, Newark, NJ 07102. What is the zip code?"
+    assert request_value(cluster, text, "zip_code", "number", uses_tool=True) == 7102

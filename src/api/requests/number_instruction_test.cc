@@ -96,6 +96,21 @@ TEST(NumberInstructionTest, StatesValuesForToolsAfterTheQuestion) {
             SplitMessage(message.content, {}, {}).requests);
 }
 
+TEST(NumberInstructionTest, StatesALeadingZerosValueOnlyForANumericIdentifier) {
+  const ChatMessage message{.role = "user",
+                            .content = "NJ 07102, 415-555-0142, 01.03.2026, 0.0125"};
+  const auto add_instruction = [&](const std::string& properties) {
+    return AddNumberInstruction({.format_instruction = R"({"properties":)" + properties + "}"},
+                                {&message, 1})
+        .format_instruction;
+  };
+  for (const char* properties :
+       {R"({"zipCode":{"type":"number"}})", R"({"id":{"anyOf":[{"type":"number"}]}})"})
+    EXPECT_TRUE(add_instruction(properties).ends_with(R"("description":"07102 = 7102."})"));
+  EXPECT_FALSE(
+      add_instruction(R"({"zip":{"type":"string"},"rent":{"type":"number"}})").contains("7102"));
+}
+
 TEST(NumberInstructionTest, StatesAllValuesOrNone) {
   std::string content;
   for (int number = 100; number < 116; ++number) content += fmt::format("1.{},50 € ", number);

@@ -576,3 +576,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [An archive of release 0.3.0 lacked an edited table, and nothing said so](released-archive-lacked-a-table-silently.md)
 - [`up --restore` was ready before the records had their copies](restored-cluster-was-ready-too-early.md)
 - [During an upgrade, complete lists lacked confirmed files](upgraded-node-missed-uploads.md)
+- [The ZIP code 07102 became 0](leading-zero-ended-a-number.md)
+- [A minus sign that did not touch its number was ignored](loss-was-confirmed-as-a-profit.md)
+- ["Not found" dropped the clause that the model quoted](not-found-dropped-its-quotation.md)
+- [A search gave a Word comment as the contract's text](passage-started-inside-a-comment.md)
+- [A typed check box counted as an omission](typed-check-box-was-ignored.md)

@@ -16,7 +16,7 @@ constexpr char kSpace[] = R"((?:\s|\xC2\xA0|\xE2\x80[\x89\xAF]))";
 constexpr char kDigitGroup[] = R"((?:(?:[ ']|’|\xC2\xA0|\xE2\x80[\x89\xAF])\d{3}(?!\d)))";
 constexpr char kTimeUnit[] =
     R"((?i:(?: +|\r?\n(?-i:(?=[a-z])))(?:business |calendar |working )?(?:hour|day|week|month|year)s|-(?:hour|day))\b)";
-constexpr char kMinus[] = "(?:-|−|–)";
+constexpr char kMinus[] = "(?:-|−|–|‐|‑|‒)";
 constexpr char kSymbol[] =
     R"((?:(?:\b)"
     R"((?:(?:U\.?S\.?|Cdn\.?|Can|Aus|Mex|HK|NZ|NT|SG|AU|CA|CDN|USD|CAD|AUD|NZD|HKD|SGD|MXN))"
@@ -109,6 +109,21 @@ bool EndsWithLossParenthesis(std::string_view text) {
              text.substr(text.size() - std::min(text.size(), kMaxContextByteCount)));
 }
 
+bool HasDetachedMinus(std::string_view before, std::string_view after) {
+  constexpr size_t kMaxContextByteCount = 12;
+  static const TextPattern kLeadingMinus(fmt::format(R"((?:\| |\t){}(?: |\xC2\xA0)\z)", kMinus));
+  static const TextPattern kCellStart(R"((?:\| |\t)\z)");
+  static const TextPattern kCellEnd(
+      fmt::format(R"(^(?: ?(?:€|%))?({})?(?: \||[\t\r\n]|\z))", kMinus));
+  const size_t offset = before.size() - std::min(before.size(), kMaxContextByteCount);
+  const auto cell_end = kCellEnd.FindFirstMatch(after);
+  if (!cell_end && !after.empty()) return false;
+  const bool has_trailing_minus = cell_end && !(*cell_end)[1].empty();
+  return (has_trailing_minus ? kCellStart : kLeadingMinus)
+      .FindFirstMatch(before, offset)
+      .has_value();
+}
+
 bool Amount::IsConfirmedBy(const Amount& evidence) const {
   const bool has_same_spelling = evidence.spelling == spelling ||
                                  evidence.spelling == spelling + ".00" ||
@@ -159,7 +174,8 @@ std::vector<Amount> ListAmounts(std::string_view text) {
     amount.is_ambiguous = HasAmbiguousSeparator(number, amount.value == "€");
     amount.spelling = fmt::to_string(fmt::join(kSpaces.SplitText(number), " "));
     const size_t sign_offset = amount.value.size();
-    const bool has_minus = kNegative.OccursIn(whole);
+    const std::string_view before(text.begin(), whole.begin());
+    const bool has_minus = kNegative.OccursIn(whole) || HasDetachedMinus(before, rest);
     if (has_minus) amount.value += '-';
     amount.value += NormalizeNumber(number, GetMagnitudeExponent(magnitude));
     if (const auto unparsed = kSuffix.FindFirstMatch(rest)) amount.value += (*unparsed)[0];
@@ -168,7 +184,6 @@ std::vector<Amount> ListAmounts(std::string_view text) {
         amount.value += fmt::format(" in a range to e{}", GetMagnitudeExponent((*range_end)[1]));
     }
     // Accounts write a loss as "$(5)", and in a table also as "($5)" and "($5) million".
-    const std::string_view before(text.begin(), whole.begin());
     amount.is_enclosed = EndsWithOpeningParenthesis(before) && !whole.contains('(') &&
                          (whole.contains(')') || StartsWithClosingParenthesis(rest));
     if (!amount.is_enclosed && !whole.contains('(')) continue;

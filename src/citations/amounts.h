@@ -38,6 +38,10 @@ inline bool StartsWithClosingParenthesis(std::string_view text) {
 // cell, unless the number in words precedes it. In prose, "($5)" repeats an amount.
 bool EndsWithLossParenthesis(std::string_view text);
 
+// Returns whether the amount between `before` and `after` fills a table's cell together with a
+// minus sign that is apart from it or follows it, as in "| - $5 |" and "| $5.00- |".
+bool HasDetachedMinus(std::string_view before, std::string_view after);
+
 // "$2 million", "USD 2,000,000.00" and "2m dollars" have the same value.
 std::vector<Amount> ListAmounts(std::string_view text);
 

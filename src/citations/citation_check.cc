@@ -65,7 +65,7 @@ class CitationLookup {
     return FindCitation(CitationKind::kQuotation, text, [&](const DocumentIndex& document) {
       DocumentIndex::Matches matches = document.FindQuotation(literal_text);
       if (!matches.empty() || !deletions.empty() || literal_text == text) return matches;
-      return document.FindQuotation(AcceptChanges(text));
+      return document.FindQuotation(RemovePadding(AcceptChanges(text), text).text);
     });
   }
 

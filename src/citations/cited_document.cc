@@ -42,20 +42,18 @@ void AppendPageStarts(std::string_view text, int page, std::vector<PageStart>& p
 }
 
 DocumentIndex::DocumentIndex(std::string text, std::string_view document)
-    : document_(document), text_(std::move(text)), words_(ListTextWords(text_)), sections_(text_) {
-  const CompactText amount_text = RemovePadding(text_, document);
-  amounts_ = ListAmounts(amount_text.text);
-  for (Amount& amount : amounts_) {
-    const size_t offset = amount.text.data() - amount_text.text.data();
-    const size_t begin = amount_text.GetSourceOffset(offset);
-    const size_t end = amount_text.GetSourceOffset(offset + amount.text.size() - 1) + 1;
-    amount.text = document.substr(begin, end - begin);
-  }
+    : document_(document),
+      text_(std::move(text)),
+      compact_text_(RemovePadding(text_, document)),
+      words_(ListTextWords(compact_text_.text)),
+      sections_(text_),
+      amounts_(ListAmounts(compact_text_.text)) {
+  for (Amount& amount : amounts_) amount.text = compact_text_.GetSourceView(amount.text, document);
 }
 
 DocumentIndex::Matches DocumentIndex::FindQuotation(std::string_view quotation) const {
   Matches matches = FindFragments(words_, ListFragments(quotation));
-  for (std::string_view& match : matches) match = GetDocumentView(match);
+  for (std::string_view& match : matches) match = compact_text_.GetSourceView(match, document_);
   return matches;
 }
 

@@ -11,6 +11,7 @@
 #include "citations/amounts.h"
 #include "citations/word_search.h"
 #include "selection/section_index.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 
@@ -59,7 +60,8 @@ class DocumentIndex {
 
   std::string_view document_;
   std::string text_;
-  std::vector<TextWord> words_;
+  CompactText compact_text_;
+  std::vector<TextWord> words_;  // Of `compact_text_`.
   SectionIndex sections_;
   std::vector<Amount> amounts_;
 };

@@ -100,12 +100,16 @@ TEST(TrackedChangesTest, NoPassageStartsInsideADeletion) {
   std::string words;
   while (words.size() < 900) words += "and the Tenant may keep a dog, ";
   const std::string deletion = "[deleted: " + words + "for $475.]";
-  const std::string paragraph = words + deletion + " " + words + "end.";
-  for (const std::string& document : {deletion, paragraph}) {
+  const std::string comment = "[comment by Al: Try this: 7.2 The fee is $9. " + words + "too.]";
+  const std::pair<std::string, std::string> cases[] = {
+      {deletion, deletion},
+      {words + deletion + " " + words + "end.", deletion},
+      {words + comment + " " + words + "end.", comment}};
+  for (const auto& [document, notation] : cases) {
     int deletion_count = 0;
     int text_offset = 0;
     for (const Sentence& sentence : SplitIntoSentences(document)) {
-      deletion_count += sentence.source.contains(deletion) ? 1 : 0;
+      deletion_count += sentence.source.contains(notation) ? 1 : 0;
       EXPECT_LE(sentence.text.size(), 400);
       EXPECT_EQ(sentence.text_offset, text_offset);
       text_offset += static_cast<int>(sentence.text.size()) + 1;

@@ -3,6 +3,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 #include "citations/amounts.h"
@@ -12,6 +13,9 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kMaxOmittedWordCount = 300;
+
+// After a letter, "[]" marks an omitted ending.
+constexpr char kTypedBox[] = R"((?<![A-Za-z])\[(?:[ _]{0,2}| ?([xX]) ?)\])";
 
 constexpr std::u32string_view kMinusKey = U"-";
 // Any other symbol is a word.
@@ -40,7 +44,8 @@ bool OpensLoss(std::string_view before, std::string_view after) {
 // `rest` follows the character, which follows no letter or digit.
 bool IsMinusSign(utf8proc_int32_t code_point, std::string_view rest) {
   static const TextPattern kNumber(R"(^(?:\$|€|£)?\.?\d)");
-  return (code_point == '-' || code_point == U'−' || code_point == U'–') && kNumber.OccursIn(rest);
+  return std::u32string_view(U"-−–‐‑‒").contains(static_cast<char32_t>(code_point)) &&
+         kNumber.OccursIn(rest);
 }
 
 // Appends the digit groups and decimals at the start of `rest` to the number `word`, so that
@@ -145,13 +150,21 @@ void ReadPunctuation(std::string_view text, TextWord& word) {
   word.marks_after = ReadMarks(text, offset + word.source.size(), 1);
   if (!StartsWithDigit(word.source)) return;
   std::string_view before = text.substr(0, offset);
+  const std::string_view after(word.source.end(), text.end());
   const bool has_currency = RemoveCurrency(before);
+  // RemoveCurrency has also removed the border of the cell.
+  const size_t amount_offset = text.find_first_not_of(" \t|", before.size());
+  const std::string_view prefix = text.substr(0, std::min(amount_offset, offset));
+  word.has_detached_minus = HasDetachedMinus(prefix, after);
+  static const TextPattern kDashAfter(R"(^(?: ?(?:€|%))?(?:-|−|–|‐|‑|‒))");
+  word.adjoins_dash = kDashAfter.OccursIn(after) ||
+                      std::ranges::any_of(std::array{"-", "−", "–", "‐", "‑", "‒"},
+                                          [&](const char* dash) { return before.ends_with(dash); });
   word.is_parenthesized = EndsWithOpeningParenthesis(before);
   if (!word.is_parenthesized) return;
   static const TextPattern kUnit(R"(^[] *_]*+(?:%|€)[] *_]*+(?:\)|）))");
   static const TextPattern kEnd(R"(^[] *_]*+[A-Za-z]{0,8}[] *_]*+(?:\)|）))");
   static const TextPattern kCellEnd(R"(^ *+\) *+(?:[|\t\r\n]|\z))");
-  const std::string_view after(word.source.end(), text.end());
   const bool is_amount = has_currency || word.source.contains(',');
   word.is_enclosed_amount = (is_amount && kEnd.OccursIn(after)) || kUnit.OccursIn(after);
   // Any other number is a label or a telephone's area code, unless it fills a row's later cell.
@@ -163,6 +176,7 @@ void ReadPunctuation(std::string_view text, TextWord& word) {
 // A quotation has no table around its parentheses, so any amount in them can be a loss.
 bool MatchesQuotedWord(const TextWord& word, const TextWord& quoted) {
   return word.key == quoted.key && (!word.is_loss || quoted.is_parenthesized) &&
+         (!word.has_detached_minus || quoted.adjoins_dash) &&
          (!quoted.is_enclosed_amount || word.is_parenthesized) &&
          HaveSameMarks(word.marks_before, quoted.marks_before) &&
          HaveSameMarks(word.marks_after, quoted.marks_after);
@@ -184,9 +198,17 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
   // A footnote marker, unlike a number in a draft's brackets, touches the text before it. The
   // second alternative is the marker of a quoted line.
   static const TextPattern kMarkup(R"((?m)(?<=[\w.,;:")\]]|”)\[\d{1,3}\]|^(?:>++ )+|^>++\r?$)");
+  static const TextPattern kBox(std::string(R"(\G)") + kTypedBox);
   std::vector<TextWord> words;
   for (std::string_view rest : kMarkup.SplitText(text)) {
     for (bool is_in_word = false, follows_term = false; !rest.empty();) {
+      if (const auto box = rest[0] == '[' ? kBox.FindFirstMatch(text, rest.begin() - text.begin())
+                                          : std::nullopt) {
+        words.push_back({.key = (*box)[1].empty() ? U"☐" : U"☒", .source = (*box)[0]});
+        rest.remove_prefix((*box)[0].size());
+        is_in_word = follows_term = false;
+        continue;
+      }
       utf8proc_int32_t code_point = 0;
       const auto byte_count = std::max<utf8proc_ssize_t>(
           1, utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(rest.data()),
@@ -232,7 +254,8 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
 }
 
 std::vector<std::vector<TextWord>> ListFragments(std::string_view quotation) {
-  static const TextPattern kOmission(R"(\. ?\. ?\.|…|\w*\[[^\]\d]*\]\w*)");
+  static const TextPattern kOmission(std::string(kTypedBox) +
+                                     R"((*SKIP)(*FAIL)|\. ?\. ?\.|…|\w*\[[^\]\d]*\]\w*)");
   std::vector<std::vector<TextWord>> fragments;
   for (const std::string_view part : kOmission.SplitText(quotation)) {
     if (auto words = ListTextWords(part); !words.empty()) fragments.push_back(std::move(words));

@@ -16,6 +16,8 @@ struct TextWord {
   bool is_parenthesized = false;    // A number as in "($5)", "(5%)" and "(5 days)".
   bool is_enclosed_amount = false;  // As the first two are.
   bool is_loss = false;             // Its parentheses make it negative.
+  bool has_detached_minus = false;  // See HasDetachedMinus.
+  bool adjoins_dash = false;
   // The filled and hollow marks on each side of it in its line, which in a form are the states of
   // radio buttons. Each has two bits, and the nearest has the lowest.
   uint16_t marks_before = 0;
@@ -23,7 +25,8 @@ struct TextWord {
 };
 
 // A letter of a script without case is a word by itself, because some of those have no spaces. So
-// is a sign that changes a number's meaning, such as a minus sign, "%" or "/".
+// is a sign that changes a number's meaning, such as a minus sign, "%" or "/". A typed check box,
+// "[ ]" or "[X]", is the word "☐" or "☒".
 std::vector<TextWord> ListTextWords(std::string_view text);
 
 // Returns the parts of `quotation` between its omissions. A number in brackets is no omission.

@@ -116,6 +116,28 @@ TEST(FieldExtractionTest, RejectedValueIsMarkedAndNeverNotFound) {
   EXPECT_EQ(rejected_no["value"], false);
 }
 
+TEST(FieldExtractionTest, AbsentValueKeepsTheQuotedClause) {
+  for (const json& value : {json(), json("null")}) {
+    const json field = ExtractField("Cover.\fNo deposit is required.", value, "No deposit is");
+    EXPECT_EQ(field["status"], "not_found");
+    EXPECT_EQ(field["closest_passage"], json({{"page", 2}, {"quote", "No deposit is required"}}));
+    EXPECT_FALSE(ExtractField("Cover.", value, "No deposit is").contains("closest_passage"));
+  }
+}
+
+TEST(FieldExtractionTest, QuotationHasItsTypedCheckBoxAndTrackedSign) {
+  EXPECT_EQ(ExtractField("Options.\n[ ] Heat is free.", "free", "Heat is free")["quote"],
+            "[ ] Heat is free");
+  constexpr char kRedline[] = "The balance is -[deleted: $400][inserted: $500] today.";
+  EXPECT_EQ(ExtractField(kRedline, "-$500", "balance is -$500")["status"], "found");
+  EXPECT_EQ(ExtractField(kRedline, "-$500", "is -[deleted: $400][inserted: $500]")["status"],
+            "found");
+  EXPECT_EQ(ExtractField(kRedline, "$500", "balance is $500")["status"], "unsupported");
+  EXPECT_EQ(ExtractField(kRedline, "-$400", "is -[deleted: $400][inserted: $500]")["status"],
+            "unsupported");
+  EXPECT_EQ(ExtractField("| Net | - $500 |", "$500", "Net - $500")["status"], "unsupported");
+}
+
 TEST(FieldExtractionTest, UncertainConfirmationMarksTheValue) {
   ModelAnswer verdict;
   verdict.AppendChoice(
@@ -136,7 +158,11 @@ TEST(FieldExtractionTest, StatementOfAbsenceIsNull) {
                            "The document does not specify a liability cap."}) {
     EXPECT_EQ(
         ExtractField(kDocument, text, "A late notice is null and void"),
-        json({{"status", "not_found"}, {"value", nullptr}, {"page", nullptr}, {"quote", nullptr}}))
+        json({{"status", "not_found"},
+              {"value", nullptr},
+              {"page", nullptr},
+              {"quote", nullptr},
+              {"closest_passage", {{"page", 1}, {"quote", "A late notice is null and void"}}}}))
         << text;
   }
   EXPECT_EQ(ExtractField(kDocument, json::array({"Acme", "null"}), "")["value"],

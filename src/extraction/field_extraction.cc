@@ -54,8 +54,8 @@ bool StatesAbsence(std::string_view text) {
 bool IsEmpty(const json& value) { return value.empty() || value == ""; }
 
 int RankField(const json& field) {
-  if (field.at("status") == "not_found") return 0;
-  return field.at("status") == "found" ? 2 : 1;
+  if (field.at("status") == "not_found") return field.contains("closest_passage") ? 1 : 0;
+  return field.at("status") == "found" ? 3 : 2;
 }
 
 json BuildField(const char* status, json value, json page = nullptr, json quote = nullptr) {
@@ -178,16 +178,26 @@ class FieldReader {
         .contains(json(text).dump());
   }
 
+  json FormatPassage(const ValueSource& source) const {
+    return {{"page", 1 + std::count(document_.text.begin(), source.value.begin(), kPageBreak)},
+            {"quote", source.quote}};
+  }
+
   Result<json> CheckAnswer(std::string_view part, const json& answer) const try {
     json value = answer.at("value");
-    if (IsEmpty(value)) return BuildField("not_found", value);
-    if (schema_.IsBoolean(name_) && value.is_string()) value = value == "Yes";
-    const json& quote_json = answer.at("verbatim_quote");
+    const json quote_json = answer.value("verbatim_quote", json());
     const std::string quote = quote_json.is_null() || quote_json == "null" ? "" : quote_json;
+    if (IsEmpty(value) && quote.empty()) return BuildField("not_found", value);
+    if (schema_.IsBoolean(name_) && value.is_string() && value != "") value = value == "Yes";
     const ValueSourceFinder finder(part);
     const std::optional<ValueSource> quote_source = finder.FindSource(nullptr, quote);
     ClearAbsentValues(value, quote_source ? quote_source->quote : "");
-    if (IsEmpty(value)) return BuildField("not_found", value);
+    if (IsEmpty(value)) {
+      // The quotation can deny the item, as in "No deposit is required".
+      json field = BuildField("not_found", value);
+      if (quote_source) field["closest_passage"] = FormatPassage(*quote_source);
+      return field;
+    }
 
     const std::optional<ValueSource> value_source = finder.FindSource(value, quote);
     // A number that the passage lacks needs no verdict. Other text can be a statement of absence.
@@ -199,11 +209,12 @@ class FieldReader {
       return is_absent ? BuildField("not_found", nullptr) : BuildField("unsupported", value);
     }
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_confirmed, RequestVerdict(source->quote, value));
-    const auto page = 1 + std::count(document_.text.begin(), source->value.begin(), kPageBreak);
-    if (is_confirmed && value_source) return BuildField("found", value, page, source->quote);
+    const json passage = FormatPassage(*source);
+    if (is_confirmed && value_source)
+      return BuildField("found", value, passage.at("page"), passage.at("quote"));
     // A model also rejects right values, so the value stays, with its mark.
     json field = BuildField("unsupported", value);
-    field["closest_passage"] = {{"page", page}, {"quote", source->quote}};
+    field["closest_passage"] = passage;
     return field;
   } catch (const json::exception&) {
     return MakeError(ErrorCode::kDataCorrupt, "the model's answer does not match the schema");

@@ -14,7 +14,7 @@ namespace seqsplit {
 //   "unsupported"  No passage confirms the value, so "page" and "quote" are null.
 //   "not_found"    The value is null or empty.
 //
-// The second has "closest_passage": {"page", "quote"} if the model cited one that fails a check.
+// The last two have "closest_passage": {"page", "quote"} if the model cited one.
 //
 // A document that is too long is read in parts. The result is the first part's with the best
 // status. It has "is_partial": true if the parts gave different values, and "is_merged": true if it

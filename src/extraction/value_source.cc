@@ -112,26 +112,31 @@ bool IsSentenceBoundary(const TextWord& word, const TextWord& next_word) {
   return gap.contains("。") || gap.find_first_of(" \n\f", gap.find('.')) != std::string_view::npos;
 }
 
+CompactText CompactCurrentText(std::string_view text) {
+  std::string padded_text = AcceptChanges(text);
+  ExtractComments(padded_text);
+  return RemovePadding(padded_text, text);
+}
+
 }  // namespace
 
 ValueSourceFinder::ValueSourceFinder(std::string_view document)
-    : document_(document), current_text_(AcceptChanges(document)) {
-  ExtractComments(current_text_);
-  words_ = ListTextWords(current_text_);
-}
+    : document_(document),
+      current_text_(CompactCurrentText(document)),
+      words_(ListTextWords(current_text_.text)) {}
 
 std::optional<ValueSource> ValueSourceFinder::FindSource(const json& value,
                                                          std::string_view quote) const {
   const auto get_document_view = [&](std::string_view part) {
-    return document_.substr(part.data() - current_text_.data(), part.size());
+    return current_text_.GetSourceView(part, document_);
   };
   std::vector<json> scalars;
   AppendScalars(value, scalars);
   const auto is_absent = [&](const json& scalar) {
-    return FindScalar(current_text_, scalar).empty();
+    return FindScalar(current_text_.text, scalar).empty();
   };
   if (scalars.size() > 1 && std::ranges::any_of(scalars, is_absent)) return std::nullopt;
-  const std::string current_quote = AcceptChanges(quote);
+  const std::string current_quote = CompactCurrentText(quote).text;
   std::vector<std::string_view> texts = ListSearchTexts(current_quote);
   const size_t quote_text_count = texts.size();
   // One word, such as "5%", can occur anywhere.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "citations/word_search.h"
+#include "selection/tracked_changes.h"
 
 namespace seqsplit {
 
@@ -35,7 +36,7 @@ class ValueSourceFinder {
   std::string_view ExtendPassage(std::string_view passage, bool stops_at_sentence_end) const;
 
   std::string_view document_;
-  std::string current_text_;  // With the offsets of `document_`.
+  CompactText current_text_;
   std::vector<TextWord> words_;
 };
 

@@ -34,11 +34,11 @@ int LimitAnswerTokens(const Review& review, int token_count) {
 
 constexpr char kDeletionMask = '\0';
 
-// Returns `text` with kDeletionMask after the first byte of each tracked deletion, up to its last.
-// A section that started there would read as current text.
+// Returns `text` with kDeletionMask after the first byte of each tracked deletion or comment, up to
+// its last. A section that started there would read as current text.
 std::string MaskDeletions(std::string_view text) {
   std::string masked_text(text);
-  for (const std::string_view deletion : ListDeletions(text)) {
+  for (const std::string_view deletion : ListDeletionsAndComments(text)) {
     std::fill_n(&masked_text[deletion.data() - text.data() + 1], deletion.size() - 2,
                 kDeletionMask);
   }

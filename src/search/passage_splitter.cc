@@ -24,10 +24,10 @@ size_t FindPassageStart(std::string_view text, size_t offset) {
   return starts_line && text[line_offset] == '>' ? line_offset : offset;
 }
 
-// Splits `text` at its page breaks. One inside a tracked deletion counts at that deletion's end,
+// Splits `text` at its page breaks. One inside a tracked deletion or a comment counts at its end,
 // because the rest would read as current text without its label.
 std::vector<std::string_view> SplitAtPageBreaks(std::string_view text) {
-  const std::vector<std::string_view> deletions = ListDeletions(text);
+  const std::vector<std::string_view> deletions = ListDeletionsAndComments(text);
   std::vector<std::string_view> parts;
   for (size_t begin = 0; begin < text.size();) {
     size_t end = std::min(text.find('\f', begin), text.size());

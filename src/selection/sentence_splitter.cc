@@ -24,7 +24,7 @@ struct Word {
   std::optional<std::string> heading_label;
   std::string section_label;        // Of the last heading up to this word.
   bool is_in_heading = false;       // No sentence has ended since that heading.
-  bool continues_deletion = false;  // A passage that started here would read as current text.
+  bool continues_deletion = false;  // Or a comment. A passage from here would read as current text.
   bool continues_row = false;       // A passage from here would lack a label, a check box or a ">".
   bool starts_heading_row = false;
 };
@@ -121,7 +121,8 @@ void ClassifyBoundary(std::string_view document, std::span<const Word> words, Wo
 // one is prose.
 void MarkRows(std::string_view document, std::span<Word> words) {
   constexpr size_t kMaxRowByteCount = 1000;
-  static const TextPattern kRow(R"((?m)^\f?(?:[|>]|[^\n]{0,1000}?(?:☐|☑|☒|◉|○))[^\n]*+)");
+  static const TextPattern kRow(
+      R"((?m)^\f?(?:[|>]|[^\n]{0,1000}?(?:☐|☑|☒|◉|○|\[[ _xX]\]))[^\n]*+)");
   const auto get_begin = [](const Word& word) { return word.source.begin(); };
   for (const TextPattern::Match& line : kRow.FindAllMatches(document)) {
     const std::span row(std::ranges::lower_bound(words, line[0].begin(), {}, get_begin),
@@ -141,7 +142,7 @@ std::vector<Word> SplitIntoWords(std::string_view document) {
       R"(\xC2\xA0(*SKIP)(*FAIL)|(?:[^\s\xC2]|\xC2(?!\xA0)){1,100}+[\x80-\xBF]{0,3})");
   std::vector<Word> words;
   int offset = 0;
-  const std::vector<std::string_view> deletions = ListDeletions(document);
+  const std::vector<std::string_view> deletions = ListDeletionsAndComments(document);
   auto deletion = deletions.begin();
   for (const TextPattern::Match& match : kWord.FindAllMatches(document)) {
     Word word{.source = match[0], .text = NormalizeWord(match[0]), .offset = offset};

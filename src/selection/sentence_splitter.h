@@ -25,8 +25,8 @@ struct Sentence {
 
 // Every byte of `document` that is not white space is in exactly one sentence. A sentence has at
 // most 400 bytes of `text`, and at least 60 unless a heading or a definition follows it. A tracked
-// deletion is never split, so the `text` of a longer one lacks its end. A table's row, a quoted
-// line or a line with a check box is split only if it exceeds a sentence.
+// deletion or a comment is never split, so the `text` of a longer one lacks its end. A table's row,
+// a quoted line or a line with a check box is split only if it exceeds a sentence.
 std::vector<Sentence> SplitIntoSentences(std::string_view document);
 
 }  // namespace seqsplit

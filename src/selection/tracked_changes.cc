@@ -71,6 +71,17 @@ std::vector<std::string_view> ListComments(std::string_view text) {
   return ListMatches(kComment, text);
 }
 
+std::vector<std::string_view> ListDeletionsAndComments(std::string_view text) {
+  std::vector<std::string_view> ranges, outer_ranges;
+  std::ranges::merge(ListDeletions(text), ListComments(text), std::back_inserter(ranges), {},
+                     std::ranges::begin, std::ranges::begin);
+  for (const std::string_view range : ranges) {
+    if (outer_ranges.empty() || outer_ranges.back().end() <= range.begin())
+      outer_ranges.push_back(range);
+  }
+  return outer_ranges;
+}
+
 bool HasChangesOrComments(std::string_view text) {
   return GetDeletionPattern().OccursIn(text) || GetInsertionPattern().OccursIn(text) ||
          !ListComments(text).empty();
@@ -97,14 +108,18 @@ CompactText RemovePadding(std::string_view padded_text, std::string_view origina
   for (size_t begin = 0, end = 0; begin < padded_text.size(); begin = end) {
     end = std::clamp(padded_text.find_first_not_of(' ', begin), begin + 1, padded_text.size());
     const std::string_view range = padded_text.substr(begin, end - begin);
-    if (range == original_text.substr(begin, range.size())) {
+    const std::string_view original_range = original_text.substr(begin, range.size());
+    if (range == original_range) {
       result.text += range;
       continue;
     }
     const auto is_adjacent = [&](std::string_view separator) {
       return result.text.ends_with(separator) || padded_text.substr(end).starts_with(separator);
     };
-    if (std::ranges::none_of(kSeparators, is_adjacent)) result.text += ' ';
+    const bool has_space = original_range.starts_with(' ') || original_range.contains("] ") ||
+                           original_range.contains("］ ") || original_range.contains('\f') ||
+                           original_range.ends_with("  ");
+    if (has_space && std::ranges::none_of(kSeparators, is_adjacent)) result.text += ' ';
     result.source_offsets[result.text.size()] = end;
   }
   return result;
@@ -113,6 +128,12 @@ CompactText RemovePadding(std::string_view padded_text, std::string_view origina
 size_t CompactText::GetSourceOffset(size_t offset) const {
   const auto& [begin, source_begin] = *std::prev(source_offsets.upper_bound(offset));
   return source_begin + offset - begin;
+}
+
+std::string_view CompactText::GetSourceView(std::string_view part, std::string_view source) const {
+  const size_t offset = part.data() - text.data();
+  const size_t begin = GetSourceOffset(offset);
+  return source.substr(begin, GetSourceOffset(offset + part.size() - 1) + 1 - begin);
 }
 
 std::string ExtractComments(std::string& text) {

@@ -14,6 +14,10 @@ std::vector<std::string_view> ListDeletions(std::string_view text);
 std::vector<std::string_view> ListInsertions(std::string_view text);
 std::vector<std::string_view> ListComments(std::string_view text);
 
+// Returns the deletions and the comments outside them, in order. A passage that starts inside one
+// lacks its label, and so reads as current text.
+std::vector<std::string_view> ListDeletionsAndComments(std::string_view text);
+
 bool HasChangesOrComments(std::string_view text);
 
 // Returns `text` with spaces in place of its deletions and of the brackets and labels of its
@@ -28,10 +32,13 @@ struct CompactText {
   std::map<size_t, size_t> source_offsets = {{0, 0}};  // By the offset of each range of `text`.
 
   size_t GetSourceOffset(size_t offset) const;
+  // Returns the range of `source` that has `part`, a view of `text` that is not empty.
+  std::string_view GetSourceView(std::string_view part, std::string_view source) const;
 };
 
 // `padded_text` is `original_text` with spaces in place of some bytes. Reduces each such run to one
-// space, or to none beside a digit group separator, so that a partly changed amount is contiguous.
+// space, or to none if it is only notation or adjoins a digit group separator, so that a partly
+// changed amount or word is contiguous.
 CompactText RemovePadding(std::string_view padded_text, std::string_view original_text);
 
 // Replaces each "[comment by NAME: …]" in `text` with spaces. Returns the comments at their

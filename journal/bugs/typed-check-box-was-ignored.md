@@ -1,0 +1,9 @@
+# A typed check box counted as an omission
+
+**Found by** the clients tester. "[X] Yes [ ] No" was confirmed for "[ ] Yes [X] No". A cell's quotation started after the "[ ]" of an unselected option, so the 2B model confirmed it.
+
+**Cause.** In a quotation, any brackets without a digit stood for omitted words, and a document had no word for an empty box.
+
+**Fix.** "[ ]", "[_]" and "[X]" are the words "☐" and "☒", and keep their line together in a passage. After a letter, as in "provide[]", brackets still mark an omission.
+
+**Tests.** The cases with "Sublet" in `citation_check_test.cc`, and `FieldExtractionTest.QuotationHasItsTypedCheckBoxAndTrackedSign`.

@@ -581,3 +581,5 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - ["Not found" dropped the clause that the model quoted](not-found-dropped-its-quotation.md)
 - [A search gave a Word comment as the contract's text](passage-started-inside-a-comment.md)
 - [A typed check box counted as an omission](typed-check-box-was-ignored.md)
+- [A large setting got 503 on slow links](large-setting-outlasted-its-votes.md)
+- [A merge always failed once the registry exceeded 32 MiB](merge-of-a-large-registry-failed.md)

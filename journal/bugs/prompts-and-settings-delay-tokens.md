@@ -21,6 +21,6 @@ about one byte for each token or less. So do the tokens that are sent again afte
 
 **Tests.** `GatewayJobTest`, `LargeLeaseAvoidsTheControlLaneAndPrecedesItsRenewals`, `LargeListAvoidsTheControlLaneAndPrecedesLaterChanges`, `LargeCatalogChangeAvoidsTheControlLane` and `NoExchangeOvertakesALargeCatalogChange`.
 
-**Still open.** With 0.2.3, three streams and all three links at 6 Mbit/s, three changes of 510 KB took 7.3 to 9.0 s, and the slowest got 503. No stream paused for more than 0.85 s. `tests/known_bugs/test_known_links.py` shows the 503.
+Such a change could [still get 503](large-setting-outlasted-its-votes.md).
 
 **Resent tokens.** On those links, three partitions of 2 s under streams with 20 alternatives gave longest pauses of 0.1, 6.8 and 0.3 s. The cause of the long one was not found, so resends are unchanged.

@@ -26,7 +26,7 @@ std::optional<Result<ChangeApplied>> CatalogChange::Poll() {
   Status status;
   if (phase_ == Phase::kConfirm) {
     status = PollConfirmation();
-  } else if (services_.lease.IsHeld()) {
+  } else if (services_.lease.IsHeld() || (proposer_ && proposer_->IsSendingLargeDecision())) {
     last_lease_time_ = context_.core.now;
     status = phase_ == Phase::kSync ? PollSync() : PollOrder();
   } else if (context_.core.now >= last_lease_time_ + kCatalogLeaseWaitTimeout) {
@@ -167,6 +167,8 @@ void CatalogChange::StartConfirmation() {
   phase_ = Phase::kConfirm;
   wire::ReplicationMessage request;
   *request.mutable_catalog_entries() = change_.entries;
+  // The voters take the entries of a large decision from their votes.
+  if (change_.is_ordered && SelectLaneBySize(request) == Lane::kRepair) request.Clear();
   using enum QuorumRound::Goal;
   round_ = std::make_unique<QuorumRound>(
       context_, services_.sync, change_.awaits_leases ? kConfirmed : kStored, std::move(request));

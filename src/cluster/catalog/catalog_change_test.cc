@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/merge/merge_calls.h"
 #include "cluster/replication/test_cluster.h"
 
 namespace seqsplit {
@@ -110,6 +111,51 @@ TEST(CatalogChangeTest, ProposerThatMissesManySlotsDoesNotApplyItsChangeAgain) {
     EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), ElementsAre(testing::Pair("key/a", "later")))
         << missed_slot_count;
   }
+}
+
+TEST(CatalogChangeTest, LargeDecisionOutlastsTheLeaseOfItsProposerAndIsSentOnce) {
+  for (const bool empties_voter : {false, true}) {
+    TestCluster cluster(5);
+    const std::string value(500'000, 'v');
+    const int64_t start_byte_count = cluster.sent_byte_count;
+    cluster.drops_message = [&](int, int receiver, const wire::ReplicationMessage& message) {
+      if (receiver > 1 && message.quorum_request().has_decision())
+        cluster.GetNode(receiver).is_paused = true;
+      return false;
+    };
+    const CallId call_id = cluster.StartCall(0, MakeOrderedWrite("key/a", value));
+    cluster.RunFor(10s);
+    ASSERT_FALSE(cluster.GetReplication(0).HasLease());
+    cluster.drops_message = [](int, int, const auto&) { return false; };
+    if (empties_voter) cluster.RestartWithEmptyDisk(1);
+    cluster.GetNode(2).is_paused = false;
+    cluster.RunFor(1s);
+    // The vote of the emptied store does not count.
+    EXPECT_THAT(cluster.GetReplication(0).ListRegistryEntries("key/"),
+                SizeIs(empties_voter ? 0 : 1));
+    for (const int index : {3, 4}) cluster.GetNode(index).is_paused = false;
+    if (empties_voter) continue;
+    EXPECT_FALSE(GetErrorCode(cluster.WaitForEvent(call_id)));
+    cluster.RunFor(6s);
+    for (int index = 0; index < 5; ++index)
+      EXPECT_THAT(ReadRegistry(cluster, index, "key/"), SizeIs(1));
+    // One message for each node, with the proposer.
+    EXPECT_LT(cluster.sent_byte_count - start_byte_count, 6 * std::ssize(value));
+  }
+}
+
+TEST(CatalogChangeTest, MergeProposesNoEntryThatTheCatalogHas) {
+  TestCluster cluster(3);
+  cluster.Call(0, WriteRegistryCall{"key/a", std::string(500'000, 'v')});
+  const auto request = std::make_shared<MergeRequest>();
+  const StoreSnapshot snapshot = cluster.GetNode(0).store->LoadSnapshot();
+  for (const wire::CatalogEntry& entry : snapshot.catalog) *request->batch.add_entries() = entry;
+  request->build_entries = [](const Catalog&, const wire::MergeBatch& batch) {
+    return batch.entries();
+  };
+  const int64_t start_byte_count = cluster.sent_byte_count;
+  EXPECT_FALSE(GetErrorCode(cluster.Call(0, MergeCall{request})));
+  EXPECT_LT(cluster.sent_byte_count - start_byte_count, 500'000);
 }
 
 TEST(CatalogChangeTest, SlowProposerGetsASlotWhileAnotherProposesContinuously) {

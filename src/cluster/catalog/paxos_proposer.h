@@ -34,6 +34,9 @@ class PaxosProposer {
   // can be another proposer's. Fails with kUnavailable or with the builder's error.
   std::optional<Status> Poll();
 
+  // This node's exchanges wait behind such a decision, so its lease can end meanwhile.
+  bool IsSendingLargeDecision() const { return round_ && round_->HasLargeDecision(); }
+
  private:
   enum class Phase : uint8_t { kConfirmJointConfiguration, kPrepare, kAccept };
 

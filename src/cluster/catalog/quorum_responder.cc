@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/ballot.h"
+#include "cluster/catalog/quorum_round.h"
 
 namespace seqsplit {
 namespace {
@@ -19,6 +20,12 @@ void QuorumResponder::HandleRequest(const ReplyAddress& address,
   if (request.is_starved())
     sync_.SetYieldEndTime(context_.core.now +
                           (request.has_decision() ? Duration() : kYieldDuration));
+  // The sender's configuration is a chosen one, and has the ID of the decision's change.
+  const wire::Decision& decision = context_.store.GetVoterState().acceptor().decision();
+  if (decision.configuration().slot() == request.configuration().slot() &&
+      IsLargeDecision(decision) &&
+      decision.configuration().SerializeAsString() == request.configuration().SerializeAsString())
+    context_.catalog.Merge(Catalog::Entries(decision.entries()));
   const bool has_equal_catalog = request.digest() == context_.catalog.GetDigest();
   if (has_equal_catalog) context_.storage_set.AdoptConfiguration(request.configuration());
   pending_.push_back({address, request, has_equal_catalog ? 0 : sync_.RequestExchange(address.node),

@@ -21,6 +21,7 @@ QuorumRound::QuorumRound(ReplicationContext& context, CatalogSync& sync, Goal go
       sync_(sync),
       goal_(goal),
       request_(std::move(request)),
+      has_large_decision_(IsLargeDecision(request_.quorum_request().decision())),
       departing_nodes_(std::move(departing_nodes)),
       retry_end_time_(context.core.now + kRetryPeriod) {
   StartAttempt();
@@ -79,10 +80,11 @@ QuorumRound::State QuorumRound::PollVotes(bool has_all_replies) {
     }
   }
   const Duration elapsed_time = context_.core.now - attempt_start_time_;
-  if (elapsed_time < kCatalogLeaseDuration - kDriftMargin) {
+  const bool are_votes_recent = elapsed_time < kCatalogLeaseDuration - kDriftMargin;
+  if (are_votes_recent || (has_large_decision_ && elapsed_time < kLargeDecisionTimeout)) {
     if (context_.storage_set.HasQuorum(voters) &&
         (goal_ == Goal::kMerged || HasEnoughMachines(voters))) {
-      if (goal_ == Goal::kMerged || HaveConsistentProcessIds(voters)) {
+      if (goal_ == Goal::kMerged || (are_votes_recent && HaveConsistentProcessIds(voters))) {
         quorum_ = std::move(voters);
         return State::kSucceeded;
       }

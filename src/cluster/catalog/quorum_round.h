@@ -10,6 +10,14 @@
 
 namespace seqsplit {
 
+// A slow link can take longer than a lease to carry a large decision. Its round waits this long for
+// the votes, and then checks the voters' processes.
+inline constexpr Duration kLargeDecisionTimeout = std::chrono::seconds(40);
+
+inline bool IsLargeDecision(const wire::Decision& decision) {
+  return SelectLaneBySize(decision) == Lane::kRepair;
+}
+
 // Merges this node's catalog with those of a quorum, in both directions. Only voters with this
 // node's configuration count. An attempt that ends without a quorum is repeated for a few seconds.
 //
@@ -34,6 +42,8 @@ class QuorumRound {
 
   // kPreempted: a voter has promised a greater ballot, or the ballot's slot is decided.
   State Poll();
+
+  bool HasLargeDecision() const { return has_large_decision_; }
 
   // Returns the greatest promise and the greatest accepted ballot, with its decision, of the votes.
   const wire::AcceptorState& GetMergedVotes() const { return merged_votes_; }
@@ -61,6 +71,7 @@ class QuorumRound {
   CatalogSync& sync_;
   Goal goal_;
   wire::ReplicationMessage request_;
+  bool has_large_decision_;
   std::set<NodeId> departing_nodes_;
   Instant retry_end_time_;
   Instant attempt_start_time_;

@@ -39,6 +39,10 @@ void Reconfiguration::HandleTick() {
   if (!has_work) return;
   const int delay_count = ComputeRank() + (is_due && !has_failed_ ? 0 : 1);
   if (context_.core.now < wait_start_time_ + delay_count * kDelayPerRank) return;
+  // Its proposer can still be sending it.
+  if (!is_due && context_.core.now < wait_start_time_ + kLargeDecisionTimeout &&
+      IsLargeDecision(context_.store.GetVoterState().acceptor().decision()))
+    return;
   proposer_.emplace(services_, ListDepartingNodes(), [this] { return BuildDecision(); });
 }
 

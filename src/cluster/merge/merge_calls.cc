@@ -19,6 +19,16 @@ bool HaveSameTokens(const wire::RecordCopy& first, const wire::RecordCopy& secon
          first.tokens(index).SerializeAsString() == second.tokens(index).SerializeAsString();
 }
 
+// One decision has all registry entries of a source, and those of a large cluster exceed a frame.
+bool IsHeld(const Catalog& catalog, const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::REGISTRY) return false;
+  const wire::CatalogEntry* held = catalog.Find(entry.kind(), entry.key());
+  return held != nullptr && held->value() == entry.value() &&
+         held->is_tombstone() == entry.is_tombstone() &&
+         std::pair(held->version(), held->uncapped_version()) >=
+             std::pair(entry.version(), entry.uncapped_version());
+}
+
 }  // namespace
 
 void MergeCalls::Start(CallId call_id, const MergeCall& call) {
@@ -145,7 +155,8 @@ Result<PreparedChange> MergeCalls::PrepareEntries(const MergeRequest& request) c
       fmt::format("{}{:016x}/", kPredecessorKeyPrefix,
                   context_.storage_set.GetConfiguration().identity().cluster_id());
   const auto is_omitted = [&](const auto& entry) {
-    return entry.key().starts_with(own_prefix) || ShortensAuditRetention(context_.catalog, entry);
+    return entry.key().starts_with(own_prefix) || IsHeld(context_.catalog, entry) ||
+           ShortensAuditRetention(context_.catalog, entry);
   };
   change.entries.erase(std::remove_if(change.entries.begin(), change.entries.end(), is_omitted),
                        change.entries.end());

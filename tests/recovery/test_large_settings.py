@@ -1,15 +1,14 @@
-"""The known issue in README.md that concerns large settings on slow links."""
+"""A large setting is stored although its transfer outlasts a lease."""
 
 import os
 
 import pytest
-from known_issues import check_known_issue, mark_known_issue
 from models.test_self_calibration import SETTINGS_PATH
+
 from recovery.test_links import get_node, start_testbed
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-@mark_known_issue("the transfer of the change outlasts its timeout")
 def test_large_setting_is_stored_over_slow_links():
     with start_testbed("random:tiny,positions=1024", 3) as testbed:
         for index in range(3):
@@ -21,5 +20,4 @@ def test_large_setting_is_stored_over_slow_links():
             testbed.enter_host("node0"),
             get_node(testbed, 0).open_url(SETTINGS_PATH, body) as response,
         ):
-            check_known_issue(response.status != 503, response.read())
-            assert response.status == 200
+            assert response.status == 200, response.read()

@@ -135,7 +135,7 @@ void SimulatedWorker::HandleInput(CoreInput input) {
 
 void SimulatedWorker::HandleExecutorEvent(ExecutorEvent event) {
   if (auto* chunk = std::get_if<ChunkProduced>(&event);
-      corrupts_results_ && chunk != nullptr && !chunk->bytes->empty()) {
+      corrupts_results_ && chunk != nullptr && chunk->layer > 0 && !chunk->bytes->empty()) {
     std::string bytes = *chunk->bytes;
     bytes.front() ^= 1;
     chunk->bytes = ShareBytes(std::move(bytes));

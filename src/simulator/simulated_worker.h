@@ -22,14 +22,16 @@ class SimulatedWorker {
   // As a laptop's sleep: the process and its links stop.
   void Suspend();
   void Resume();
-  // From now on, its executor changes a bit of each chunk and of each logits hash.
+  // From now on, its executor changes a bit of each logits hash, and of each chunk after the first
+  // layer, as an error in attention does.
   void CorruptResults() { corrupts_results_ = true; }
   // Does nothing if the worker is off.
   void PostInput(CoreInput input);
 
   bool IsActive() const { return process_ && !process_->IsPaused(); }
-  // Requires that the worker is not off.
+  // These two require that the worker is not off.
   WorkerNodeCore& GetCore() { return *core_; }
+  FakeExecutor& GetExecutor() { return *executor_; }
   const NodeId& GetId() const { return settings_.membership.node_id; }
 
  private:

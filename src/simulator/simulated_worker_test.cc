@@ -184,6 +184,23 @@ TEST(WorkerNodeTest, FirstJobIsAuditedAlthoughItsUnstoredRecordIsDeletedAtOnce) 
   }
 }
 
+TEST(WorkerNodeTest, JobThatEndsAfterItsFirstLayerPassesNoAudit) {
+  for (int faulty_index = 0; faulty_index < 3; ++faulty_index) {
+    SCOPED_TRACE(faulty_index);
+    Office office(3);
+    office.checks_tokens = false;
+    SimulatedWorker& worker = office.cluster.GetWorkers()[faulty_index];
+    worker.CorruptResults();
+    worker.GetExecutor().SetCpuShare(0.02);
+    office.StartRequest("ada");
+    office.environment.RunFor(30s);
+    worker.GetExecutor().SetCpuShare(1);
+    office.environment.RunFor(10min);
+    office.RunRequest("ada");
+    EXPECT_EQ(office.CountUsableWorkers(0), 2);
+  }
+}
+
 // The delays cover the time in which the parent decodes the audit's tokens.
 TEST(WorkerNodeTest, ResumeDuringAnAuditReachesTheRequestedLength) {
   constexpr int kTokenCount = 30;

@@ -38,8 +38,13 @@ bool IsOfUnstoredRecord(const wire::ContextErasure& erasure) {
 void WorkerAudit::ObserveAssignment(const NodeId& worker, const wire::JobAssignment& assignment,
                                     bool has_passed_audit) {
   const bool is_overdue = overdue_workers_.contains(worker);
-  if (std::ranges::count(samples_, worker, &Sample::worker) > 0 ||
-      (has_passed_audit && !is_overdue && random_() % kSamplingDivisor != 0)) {
+  if (Sample* earlier = FindSample(worker)) {
+    // The worker cannot pass with a job that has ended early, or that a re-split replaces.
+    const bool is_replaced = earlier->job_end_time || earlier->assignment.header().response_id() ==
+                                                          assignment.header().response_id();
+    if (earlier->has_final_result || !is_replaced) return;
+    earlier->is_dropped = true;
+  } else if (has_passed_audit && !is_overdue && random_() % kSamplingDivisor != 0) {
     return;
   }
   overdue_workers_.insert(worker);
@@ -67,8 +72,8 @@ void WorkerAudit::ObserveAssignment(const NodeId& worker, const wire::JobAssignm
 
 void WorkerAudit::ObserveMessage(const NodeId& worker, const wire::SessionMessage& message,
                                  bool is_from_worker) {
-  const auto sample = std::ranges::find(samples_, worker, &Sample::worker);
-  if (sample == samples_.end() || sample->job_end_time) return;
+  Sample* const sample = FindSample(worker);
+  if (sample == nullptr || sample->job_end_time) return;
   const uint64_t job_id = sample->assignment.job_id();
   const wire::SpanChunk& chunk = message.span_chunk();
   if (message.lease_renewal().job_id() == job_id) {
@@ -89,17 +94,25 @@ void WorkerAudit::ObserveMessage(const NodeId& worker, const wire::SessionMessag
   }
 }
 
+WorkerAudit::Sample* WorkerAudit::FindSample(const NodeId& worker) {
+  const auto sample = std::ranges::find_if(
+      samples_, [&](const Sample& other) { return other.worker == worker && !other.is_dropped; });
+  return sample == samples_.end() ? nullptr : &*sample;
+}
+
 void WorkerAudit::AddResult(Sample& sample, std::map<ResultKey, uint64_t>& hashes,
                             const ResultKey& key, uint64_t hash) {
+  const auto& [name, index] = key;
+  const bool is_final = name.empty() || index + 1 == context_.GetModel().layer_count;
+  sample.has_final_result |= is_final && &hashes == &sample.worker_hashes;
   if (!hashes.try_emplace(key, hash).second || !sample.mismatch.empty() ||
       !sample.worker_hashes.contains(key) || !sample.own_hashes.contains(key)) {
     return;
   }
   if (sample.worker_hashes.at(key) == sample.own_hashes.at(key)) {
-    ++sample.match_count;
+    sample.has_final_match |= is_final;
     return;
   }
-  const auto& [name, index] = key;
   sample.mismatch = fmt::format("{} {} of response {} differs from the result of node {}",
                                 name.empty() ? "token" : "layer", index,
                                 sample.assignment.header().response_id(), context_.view.self);
@@ -163,7 +176,7 @@ std::vector<WorkerAudit::Outcome> WorkerAudit::HandleTick() {
       local_worker_.HandleMessage(context_.view.self, message, nullptr);
       continue;
     }
-    if (!sample.mismatch.empty() || (sample.is_repeated && sample.match_count > 0)) {
+    if (!sample.mismatch.empty() || (sample.is_repeated && sample.has_final_match)) {
       outcomes.push_back({sample.worker, sample.mismatch});
       overdue_workers_.erase(sample.worker);
     } else {

@@ -55,7 +55,10 @@ class WorkerAudit {
     bool exceeds_memory_budget = false;  // Of this node.
     std::map<ResultKey, uint64_t> worker_hashes;
     std::map<ResultKey, uint64_t> own_hashes;
-    int match_count = 0;
+    // A final result is a token or a chunk of the last layer. It depends on all earlier layers,
+    // whereas the first layer's chunk precedes any attention.
+    bool has_final_result = false;  // In `worker_hashes`.
+    bool has_final_match = false;
     std::string mismatch;
     Instant start_time;
     Instant renewal_time;                 // Of the job's lease.
@@ -78,6 +81,8 @@ class WorkerAudit {
     std::string NameSpan(const ContextSpan& span) const;
   };
 
+  // Returns null if each sample of `worker` is dropped.
+  Sample* FindSample(const NodeId& worker);
   // Adds a result to `hashes`, which is one of the sample's two maps, and compares them.
   void AddResult(Sample& sample, std::map<ResultKey, uint64_t>& hashes, const ResultKey& key,
                  uint64_t hash);

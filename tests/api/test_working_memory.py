@@ -170,6 +170,21 @@ def test_only_a_download_without_progress_is_cut_after_30_s(user):
             stalled_response.read()
 
 
+def test_slow_downloads_block_no_large_request_body(start_cluster):
+    flags = ("--memory-budget-mb", 2048, "--encoder", "random:tiny")
+    cluster = start_cluster(*flags, node_count=2)
+    content = random.Random(0).randbytes(24 << 20)
+    with contextlib.ExitStack() as stack:
+        for name in ("Ana", "Ben"):
+            user = LibraryUser(cluster, name)
+            path = f"/v1/files/{user.upload_file(None, content, filename='a.bin')['id']}/content"
+            for _ in range(2):
+                connection = stack.enter_context(open_unread_request(user, "GET", path))
+                assert read_header(connection).status == 200
+        LibraryUser(cluster, "Cy").upload_file(None, content, filename="b.bin")
+        assert send_concurrently(user, 1, "/v1/checks", {"text": build_text(200_000)}) == {200}
+
+
 def test_sixteen_tables_of_one_cell_start(start_cluster):
     flags = ("--memory-budget-mb", 1024, "--encoder", "random:tiny")
     cluster = start_cluster(*flags, node_count=2, model="random:tiny,positions=200000")

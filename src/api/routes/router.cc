@@ -18,6 +18,7 @@
 #include "api/reviews/review_routes.h"
 #include "api/search/search_routes.h"
 #include "base/json_structure.h"
+#include "base/request_memory.h"
 #include "selection/text_pattern.h"
 #include "tokenizer/utf8.h"
 
@@ -257,6 +258,27 @@ Awaitable<ApiError> RefuseAtDeadline(const RequestContext& context) {
   co_return error;
 }
 
+// Returns the permit of a reply of `byte_count` bytes, and releases those of the request's body and
+// of its files. A reply has no time limit, so with them it could block other people's requests.
+Awaitable<ApiResult<SharedQuota::Permit>> ReplaceBodyPermits(RequestContext& context,
+                                                             size_t byte_count) {
+  std::string().swap(context.body);
+  ApiResult<SharedQuota::Permit> permit = nullptr;
+  // A reply can wait for its permit only while another one covers its memory.
+  if (byte_count > kMaxSmallBodyBytes && byte_count <= context.reserved_body_bytes) {
+    permit = co_await context.services.reply_quota.AcquirePermit(context.principal.id, byte_count);
+  }
+  context.ReleaseBody();
+  if (!permit || !*permit) permit = context.ReserveReplyBytes(byte_count);
+  if (permit && *permit && context.GetRequest().method == "GET") {
+    // With a small budget, downloads could take all the memory that bodies share with them.
+    constexpr int64_t kBodyHeadroomBytes = int64_t{48} << 20;
+    const auto headroom = RequestMemory::GetProcessMemory().TryReserveBytes(0, kBodyHeadroomBytes);
+    if (!headroom) co_return std::unexpected(headroom.error());
+  }
+  co_return permit;
+}
+
 // A slow reader can take minutes for a large reply, so a revocation closes its connection.
 Awaitable<void> SendResponse(const RequestContext& context, HttpResponse response) {
   using namespace boost::asio::experimental::awaitable_operators;
@@ -320,8 +342,7 @@ Awaitable<void> Router::HandleExchange(HttpExchange& exchange, std::string clien
   // Public replies are static, and an admin's, such as a backup's, must not depend on staff's load.
   ApiResult<SharedQuota::Permit> reply_permit;
   if (result && (*route)->access == Access::kUser && exchange.GetSentStatus() == 0) {
-    std::string().swap(context.body);
-    reply_permit = context.ReserveReplyBytes(result->body.size());
+    reply_permit = co_await ReplaceBodyPermits(context, result->body.size());
     if (!reply_permit) result = std::unexpected(reply_permit.error());
   }
 

@@ -11,6 +11,7 @@
 #include "base/crypto.h"
 #include "cluster/context_tags.h"
 #include "cluster/merge/merge_rules.h"
+#include "library/file_text.h"
 
 namespace seqsplit {
 
@@ -116,6 +117,7 @@ Result<std::string> ReadBlobParts(ClusterClient& client, const FileInfo& file,
     if (ComputeResponseId(*part.header) != part_id)
       return MakeError(ErrorCode::kDataCorrupt, "Part {} of {} is damaged.", part_id, file.id);
     content += part.header->blob_part();
+    if (part_ids == file.text_part_ids) RemoveLeadingRanges(content);
   }
   return content;
 }

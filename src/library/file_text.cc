@@ -53,6 +53,13 @@ std::string EncodeFileText(const FileText& text) {
   return bytes;
 }
 
+void RemoveLeadingRanges(std::string& prefix) {
+  constexpr std::string_view kOpening = R"({"ranges":[)";
+  // No range has a bracket.
+  if (prefix.starts_with(kOpening))
+    prefix.erase(kOpening.size(), prefix.find(']') - kOpening.size());
+}
+
 Result<FileText> DecodeFileText(std::string_view bytes) {
   using nlohmann::json;
   const auto skip_ranges = [](int /*depth*/, json::parse_event_t event, const json& value) {

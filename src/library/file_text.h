@@ -29,6 +29,9 @@ void AppendRangesJson(std::span<const TypedRange> ranges, std::string& object);
 
 // The stored form, which is a JSON object with "text", "warnings" and "ranges".
 std::string EncodeFileText(const FileText& text);
+// Removes the ranges with which release 0.3.0 began the stored form, which can be 25 times the
+// text's size. `prefix` is the stored form so far, and the rest can still be appended to it.
+void RemoveLeadingRanges(std::string& prefix);
 // Fails with kDataCorrupt.
 Result<FileText> DecodeFileText(std::string_view bytes);
 

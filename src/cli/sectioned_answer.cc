@@ -18,16 +18,24 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
   for (const PromptDocument& document : documents)
     body["documents"].push_back({{"name", document.name}, {"text", document.text}});
   using std::chrono::milliseconds;
+  // An abandoned creation could take effect after the deletion, so a healthy node gets this time.
+  constexpr milliseconds kMinCreationTimeout(3000);
   const auto retry_timeout = std::min(
       failover.retry_timeout,
       std::chrono::floor<milliseconds>(failover.end_time - std::chrono::steady_clock::now()));
   TemporaryReview temporary_review(endpoints, path);
-  SEQSPLIT_ASSIGN_OR_RETURN(
-      const json review,
-      RetryRequest(endpoints,
-                   {.method = "PUT", .path = path, .body = std::move(body), .is_idempotent = true},
-                   retry_timeout));
-  const int section_count = review.value("section_count", 0);
+  // The review's deletion can wait for absent nodes, so the failure is reported before it.
+  const auto report_failure = [&](const Error& error) {
+    if (std::chrono::steady_clock::now() >= failover.end_time)
+      fmt::print(stderr, "seqsplit: the deadline has passed; deleting the documents' review\n");
+    return error;
+  };
+  JsonRequest request{
+      .method = "PUT", .path = path, .body = std::move(body), .is_idempotent = true};
+  request.timeout = std::clamp(retry_timeout, kMinCreationTimeout, request.timeout);
+  const Result<json> review = RetryRequest(endpoints, request, retry_timeout);
+  if (!review) return std::unexpected(report_failure(review.error()));
+  const int section_count = review->value("section_count", 0);
   if (!options.is_quiet) {
     fmt::print(stderr, "seqsplit: the text exceeds the context limit; reading it in {} sections\n",
                section_count);
@@ -56,12 +64,11 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
   };
   AnswerPrinter printer(options);
   failover.path = path + "/run";
-  SEQSPLIT_ASSIGN_OR_RETURN(
-      const std::string node_url,
-      StreamChatCompletion(failover, nlohmann::ordered_json::object(),
-                           {.on_chunk = print_event,
-                            .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)}));
-  return temporary_review.DeleteReview(node_url);
+  const Result<std::string> node_url = StreamChatCompletion(
+      failover, nlohmann::ordered_json::object(),
+      {.on_chunk = print_event, .on_retry = std::bind_front(&AnswerPrinter::PrintRetry, &printer)});
+  if (!node_url) return std::unexpected(report_failure(node_url.error()));
+  return temporary_review.DeleteReview(*node_url);
 }
 
 }  // namespace seqsplit

@@ -2,10 +2,12 @@
 
 import contextlib
 import select
+import signal
 import socket
 import socketserver
 import subprocess
 import threading
+import time
 from urllib.parse import urlsplit
 
 import pytest
@@ -55,6 +57,23 @@ def test_ask_by_sections_keeps_its_deadline(cluster, tmp_path):
     assert ana.request_json("GET", "/v1/reviews")["data"] == []
     result = run_ask("300000")
     assert result.returncode == 0 and result.stdout, result.stderr
+
+
+def test_ask_by_sections_reports_its_deadline_before_it_waits_for_a_paused_node(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2, model=reviews.MODEL)
+    text, flags = 20 * reviews.LONG_TEXT, ("--deadline-ms", "3000")
+    command = build_ask_command(LibraryUser(cluster, "Ana"), tmp_path, text, *flags)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert "sections" in process.stderr.readline()
+        cluster.nodes[1].send_signal(signal.SIGSTOP)
+        start_time = time.monotonic()
+        next(line for line in process.stderr if line.startswith("seqsplit") and "deadline" in line)
+        elapsed_s = time.monotonic() - start_time
+        cluster.nodes[1].send_signal(signal.SIGCONT)
+        assert process.wait() == 1
+    assert elapsed_s < 5
 
 
 @pytest.mark.parametrize("method", [b"PUT", b"DELETE"])

@@ -67,12 +67,42 @@ Requests of the office mix that the 8B can answer from passages, of 81. Each of 
 |---|---|---|
 | Release 0.3.0 | 74 | [Earlier run](request-routing.md) |
 | With the draft model | 66 | Two real nodes. 5 are lost to the sentences, and 3 to one contract of 16,076 tokens |
-| Without it | 45 | Those 66, less the 21 whose logits say drafting, letter or scenario |
+| With scores for translated requests | 65 | Those 66, less a French letter, which has two conditions. Not run |
+| Without the draft model | 45 | Those 66, less the 21 whose logits say drafting, letter or scenario |
 
 Of 55 CUAD contracts, 5 exceed the 8B's limit and 7 the 350M's. The share of requests on time under load was not measured.
 The 8B has lost `passages-25`, so an idle cluster that cannot read everything reads at most 12%.
 
+## Follow-ups, translations and schemas
+
+These [stated the score of first questions](bugs/follow-ups-stated-another-score.md) at first. `calibrate` now derives them from the labelled questions, so an office's own table gets them too.
+
+| Option | Result |
+|---|---|
+| Select none of them | Every follow-up would wait for the whole contract |
+| A task for each, as for letters | A gain on amendments would hide a loss on lookups, and the step's own mean would change |
+| **A score for each, by the step's measure** | It costs about as much again as the step's own score |
+| Also score their combinations | Four more runs for each step, and nine with the three kinds. Such requests are read whole instead |
+
+The 8B model's `passages-8`, as correct answers from the whole contract and from passages:
+
+| Task | Follow-up | Schema | Translated |
+|---|---|---|---|
+| Amendment | 0 and 4, of 4 | 0 and 4, of 4 | 0 and 1, of 1 |
+| Lookup | 15 and 15, of 15 | 15 and 15, of 15 | 13 and 14, of 14 |
+| Paraphrase | 12 and 10, of 12 | 9 and 9, of 12 | 5 and 5, of 6 |
+| Reference chain | 3 and 5, of 8 | 4 and 7, of 8 | 2 and 2, of 2 |
+
+A schema's answer is forced to start with `{"answer": "`, and is not decoded under the grammar. No follow-up depends on the question before it, and none asks whether a clause is present.
+The 350M's follow-up score was 1 on another four contracts and is 0.875 on these, by one answer.
+
+## The scored contracts
+
+No file named them. Of the 16 contracts with hard questions, one set of four reproduces all eight whole-document scores of the 350M's table: those of Beyond.com, China Real Estate, Dynamex and Legacy Education.
+My first guess from the number of lookups had two others, and cost six minutes of the 8B.
+
+The sentence splitter has changed since release 0.3.0. Its 907 sentences of these contracts have the same text, boundaries, headings and cited sections as then, so the steps' scores stand.
+
 ## Not done
 
-Follow-ups, translated requests and requests with a schema still state the score of first questions in English. No labelled set exists for them.
 A step of release 0.3.0 names no encoder or draft model by hash, so it matches any.

@@ -583,3 +583,8 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A typed check box counted as an omission](typed-check-box-was-ignored.md)
 - [A large setting got 503 on slow links](large-setting-outlasted-its-votes.md)
 - [A merge always failed once the registry exceeded 32 MiB](merge-of-a-large-registry-failed.md)
+- [`ask` by sections reported a missed deadline 15 s late](ask-reported-its-deadline-late.md)
+- [Follow-ups, translated requests and requests with a schema stated another request's score](follow-ups-stated-another-score.md)
+- [A faulty worker passed its audit with a job that had ended early](partial-job-passed-an-audit.md)
+- [The page ranges that 0.3.0 stored took memory outside the budget](released-page-ranges-took-memory.md)
+- [Slow downloads blocked other people's uploads](slow-downloads-blocked-uploads.md)

@@ -37,7 +37,7 @@ TokenId FindTopToken(std::span<const float> logits) {
   return static_cast<TokenId>(std::ranges::max_element(logits) - logits.begin());
 }
 
-static ChatOptions BuildFixedChatOptions() {
+ChatOptions BuildFixedChatOptions() {
   constexpr std::time_t kNoonUnixTime = 1'750'075'200;
   return {.unix_time_s = kNoonUnixTime, .enable_thinking = false};
 }

@@ -25,7 +25,10 @@ std::vector<TokenRange> SplitIntoValidSlices(const ModelShape& shape,
 // Returns the index of the largest logit; the lowest on a tie.
 TokenId FindTopToken(std::span<const float> logits);
 
-// Encodes a chat with a fixed date and without a thinking block, so that runs are repeatable.
+// Returns a fixed date and no thinking block, so that runs are repeatable.
+ChatOptions BuildFixedChatOptions();
+
+// Encodes a chat with BuildFixedChatOptions().
 Result<std::vector<TokenId>> EncodeFixedChat(const Tokenizer& tokenizer,
                                              std::span<const ChatMessage> messages);
 

@@ -38,7 +38,9 @@ LabelledQuestion DecodeQuestion(const JsonFields& fields) {
                             .evidence = fields.GetJson("evidence").is_string()
                                             ? Strings{fields.Get<std::string>("evidence")}
                                             : fields.Get("evidence", Strings()),
-                            .insert_text = fields.Get<std::string>("insert_text", "")};
+                            .insert_text = fields.Get<std::string>("insert_text", ""),
+                            .translation = fields.Get<std::string>("translation", ""),
+                            .translation_answers = fields.Get("translation_answers", Strings())};
   if (!kTaskNamesByKind.contains(question.kind)) fields.Reject("kind", "is unknown");
   if (fields.Contains("evidence_offset"))
     question.evidence_offset = fields.Get<int>("evidence_offset");

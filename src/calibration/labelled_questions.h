@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "selection/request_kind.h"
 
 namespace seqsplit {
 
@@ -27,6 +28,16 @@ struct LabelledQuestion {
   // An amendment, and the substring of the document that it follows. Both can be empty.
   std::string insert_text;
   std::string insert_after;
+  // The question in another language, and further strings of its first answer group. Both can be
+  // empty.
+  std::string translation;
+  std::vector<std::string> translation_answers;
+
+  // Only DeriveConditionQuestions sets the remaining fields.
+  std::optional<RequestCondition> condition;
+  std::string earlier_question;  // These two are the turn before a follow-up.
+  std::string earlier_answer;
+  std::string english_text;  // The model's translation of `text`.
 };
 
 // Parses one question a line. Fails with kInvalidArgument, naming `file_name` and the line.

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "calibration/condition_questions.h"
 #include "calibration/generation.h"
 #include "plan/calibration.h"
 
@@ -15,6 +16,7 @@ namespace {
 // Raise it with any change to the scoring.
 constexpr int kProcedureVersion = 1;
 constexpr int kAnswerTokenCount = 256;
+constexpr int kConditionAnswerTokenCount = 128;
 constexpr int kYesOrNoTokenCount = 3;
 // Of each document, for present and for absent clauses. Clause labels are so numerous that they
 // would otherwise take most of the time.
@@ -54,17 +56,39 @@ Result<QuestionScorer> QuestionScorer::Create(Runtime& runtime, StageRunner& run
     for (const LabelledQuestion& question : selected) {
       SEQSPLIT_ASSIGN_OR_RETURN(text, InsertAmendment(text, question));
     }
-    DocumentPrompts prompts;
-    bool fits_context = true;
-    for (const LabelledQuestion& question : selected) {
-      SEQSPLIT_ASSIGN_OR_RETURN(TokenSequence tokens,
-                                EncodeQuestionPrompt(runtime.model.tokenizer, text, question.text));
-      fits_context &= std::ssize(tokens) + kAnswerTokenCount <= runtime.shape.max_position_count;
-      prompts.push_back({question, LocateEvidence(document.text, question), std::move(tokens)});
-    }
-    if (fits_context && !prompts.empty()) scorer.documents_.push_back(std::move(prompts));
+    SEQSPLIT_RETURN_IF_ERROR(scorer.AddDocument(std::move(text), selected, document.text));
   }
   return scorer;
+}
+
+Result<QuestionScorer> QuestionScorer::DeriveConditionScorer() const {
+  QuestionScorer scorer(runtime_, runner_);
+  for (size_t index = 0; index < documents_.size(); ++index) {
+    std::vector<LabelledQuestion> questions;
+    std::ranges::transform(documents_[index], std::back_inserter(questions),
+                           &QuestionPrompt::question);
+    SEQSPLIT_ASSIGN_OR_RETURN(questions, DeriveConditionQuestions(runtime_, questions));
+    const std::string& text = document_texts_[index];
+    SEQSPLIT_RETURN_IF_ERROR(scorer.AddDocument(text, questions, text));
+  }
+  return scorer;
+}
+
+Status QuestionScorer::AddDocument(std::string text, std::span<const LabelledQuestion> questions,
+                                   std::string_view unamended_text) {
+  DocumentPrompts prompts;
+  for (const LabelledQuestion& question : questions) {
+    SEQSPLIT_ASSIGN_OR_RETURN(ChatPrompt chat,
+                              BuildQuestionChat(runtime_.model.tokenizer, text, question));
+    if (std::ssize(chat.token_ids) + kAnswerTokenCount > runtime_.shape.max_position_count)
+      return {};
+    prompts.push_back(
+        {question, LocateEvidence(unamended_text, question), std::move(chat.token_ids)});
+  }
+  if (prompts.empty()) return {};
+  documents_.push_back(std::move(prompts));
+  document_texts_.push_back(std::move(text));
+  return {};
 }
 
 int QuestionScorer::GetMeanPromptTokenCount() const {
@@ -145,10 +169,14 @@ Result<std::vector<double>> QuestionScorer::ScorePrompts(const DocumentPrompts& 
                                                          const ReadingMethod& method) {
   std::vector<PromptBatch::Prompt> requests;
   for (const QuestionPrompt& prompt : prompts) {
+    const LabelledQuestion& question = prompt.question;
     requests.push_back({.tokens = prompt.tokens,
-                        .max_answer_token_count = IsClauseQuestion(prompt.question)
-                                                      ? kYesOrNoTokenCount
-                                                      : kAnswerTokenCount});
+                        .max_answer_token_count = IsClauseQuestion(question) ? kYesOrNoTokenCount
+                                                  : question.condition ? kConditionAnswerTokenCount
+                                                                       : kAnswerTokenCount});
+    if (question.condition != RequestCondition::kSchema) continue;
+    SEQSPLIT_ASSIGN_OR_RETURN(requests.back().forced_answer,
+                              runtime_.model.tokenizer.EncodeText(kSchemaAnswerPrefix));
   }
   // The last slice must hold a token of the prefix, which excludes the prompt's last token.
   const auto split_prompt = [&](const PromptBatch::Prompt& request) {
@@ -166,8 +194,9 @@ Result<std::vector<double>> QuestionScorer::ScorePrompts(const DocumentPrompts& 
   } else {
     for (size_t index = 0; index < requests.size(); ++index) {
       const PromptBatch::Prompt& request = requests[index];
-      const TokenRange document = LocateTextBeforeQuestion(runtime_.model.tokenizer, request.tokens,
-                                                           prompts[index].question.text);
+      const LabelledQuestion& question = prompts[index].question;
+      const TokenRange document = LocateTextBeforeQuestion(
+          runtime_.model.tokenizer, request.tokens, question.text + GetFormatInstruction(question));
       SEQSPLIT_RETURN_IF_ERROR(
           batch.AddPrompts(split_prompt(request), method.compression, {request}, document));
     }
@@ -176,8 +205,11 @@ Result<std::vector<double>> QuestionScorer::ScorePrompts(const DocumentPrompts& 
   std::vector<double> scores;
   scores.reserve(prompts.size());
   for (size_t index = 0; index < prompts.size(); ++index) {
-    scores.push_back(ScoreOutput(DecodeAnswer(runtime_.model.tokenizer, answers[index]),
-                                 prompts[index].question));
+    const LabelledQuestion& question = prompts[index].question;
+    const std::string output = DecodeAnswer(runtime_.model.tokenizer, answers[index]);
+    scores.push_back(ScoreOutput(
+        question.condition == RequestCondition::kSchema ? ExtractSchemaAnswer(output) : output,
+        question));
   }
   return scores;
 }

@@ -32,6 +32,10 @@ class QuestionScorer {
                                        std::span<const CorpusDocument> documents,
                                        std::span<const LabelledQuestion> questions);
 
+  // Returns a scorer of the same documents, with the questions of DeriveConditionQuestions. Fails
+  // as that does.
+  Result<QuestionScorer> DeriveConditionScorer() const;
+
   int GetDocumentCount() const { return static_cast<int>(documents_.size()); }
   int GetMeanPromptTokenCount() const;
   int GetMaxPromptTokenCount() const;
@@ -49,6 +53,10 @@ class QuestionScorer {
 
   QuestionScorer(Runtime& runtime, StageRunner& runner) : runtime_(runtime), runner_(runner) {}
 
+  // Adds the document unless the result of Create would leave it out.
+  Status AddDocument(std::string text, std::span<const LabelledQuestion> questions,
+                     std::string_view unamended_text);
+
   // The result is an array with the score of each prompt. The arguments must outlive the unit.
   WorkUnit BuildWorkUnit(const DocumentPrompts& prompts, const ReadingMethod& method);
   Result<std::vector<double>> ScorePrompts(const DocumentPrompts& prompts,
@@ -57,6 +65,7 @@ class QuestionScorer {
   Runtime& runtime_;
   StageRunner& runner_;
   std::vector<DocumentPrompts> documents_;
+  std::vector<std::string> document_texts_;  // With their amendments.
 };
 
 }  // namespace seqsplit

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "calibration/compression_steps.h"
+#include "calibration/condition_questions.h"
 #include "calibration/evaluation_report.h"
 #include "calibration/generation.h"
 #include "plan/chunk_layout.h"
@@ -12,16 +13,20 @@
 namespace seqsplit {
 namespace {
 
+// With fewer answers from passages, a step gets no score for a RequestCondition.
+constexpr int kMinConditionAnswerCount = 10;
+
 auto BuildPromptRewriter(Selector& selector, const Tokenizer& tokenizer, const auto& list_ranges,
                          bool adds_note) {
   return [&selector, &tokenizer, list_ranges, adds_note](
              const TokenSequence& prompt, const LabelledQuestion& question) -> TokenSequence {
     const PromptAnalysis analysis = AnalyzeQuestionPrompt(selector, tokenizer, prompt, question);
     const std::vector<TokenRange> ranges = list_ranges(analysis);
+    const bool has_note = adds_note && question.condition != RequestCondition::kSchema;
     return ranges.empty()
                ? prompt
                : ApplyKeptRanges(prompt, ranges, analysis.GetGapTokens(),
-                                 adds_note ? analysis.GetExcerptNote() : TokenInsertion());
+                                 has_note ? analysis.GetExcerptNote() : TokenInsertion());
   };
 }
 
@@ -60,10 +65,6 @@ SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable
 PromptAnalysis AnalyzeQuestionPrompt(Selector& selector, const Tokenizer& tokenizer,
                                      std::span<const TokenId> prompt,
                                      const LabelledQuestion& question) {
-  const ByteRange range = LocateQuestionMessage(tokenizer, prompt);
-  const size_t question_byte_count = FormatQuestionAfterDocument("", question.text).size();
-  const size_t document_end = range.end - std::min(question_byte_count, range.end - range.begin);
-  const PromptMessage message{"user", range, {{range.begin, document_end}}};
   const bool needs_whole_document = question.kind == "list" || question.kind == "summary";
   RequestClass request_class{.scope = needs_whole_document ? RequestScope::kWholeDocument
                                                            : RequestScope::kPassages};
@@ -73,8 +74,10 @@ PromptAnalysis AnalyzeQuestionPrompt(Selector& selector, const Tokenizer& tokeni
   const auto classify_requests = [&](std::span<const std::string> texts) {
     return std::vector(texts.size(), request_class);
   };
-  return selector.AnalyzePrompt(tokenizer, prompt, {&message, 1}, /*cache_scope=*/"",
-                                {.classify_requests = classify_requests});
+  return selector.AnalyzePrompt(
+      tokenizer, prompt, LocateQuestionMessages(tokenizer, prompt, question), /*cache_scope=*/"",
+      {.classify_requests = classify_requests,
+       .translate_request = [&](std::string_view) { return question.english_text; }});
 }
 
 ReadingMethod BuildSelectionMethod(Selector& selector, const Tokenizer& tokenizer,
@@ -112,6 +115,50 @@ void SetSelectionScores(std::span<const DocumentScores> whole,
   step.score = RoundToFiveDecimals(kept_score_sum / std::max<size_t>(step.tasks.size(), 1));
 }
 
+Result<bool> AddConditionScores(const Model& model, QuestionScorer& condition_scorer,
+                                Selector& selector, const CalibrationTable& table,
+                                SelectionStep& step) {
+  SEQSPLIT_ASSIGN_OR_RETURN(auto settings, FindCompressionStep(table, step.compression_name));
+  if (step.seven_bit_score) {
+    SEQSPLIT_ASSIGN_OR_RETURN(settings,
+                              FindCompressionStep(table, BuildSevenBitStep(settings).name));
+  }
+  const ReadingMethod selection = BuildSelectionMethod(selector, model.tokenizer, step,
+                                                       settings.compression, kSelectionSliceCount);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto whole_scores, condition_scorer.ScoreAnswers({}));
+  bool is_complete = whole_scores.has_value();
+  // One condition at a time bounds the memory of a run.
+  for (const RequestCondition condition : kRequestConditions) {
+    ReadingMethod method = selection;
+    method.rewrite_prompt = [&](const TokenSequence& prompt, const LabelledQuestion& question) {
+      return question.condition == condition ? selection.rewrite_prompt(prompt, question) : prompt;
+    };
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, condition_scorer.ScoreAnswers(method));
+    is_complete &= scores.has_value();
+    if (!whole_scores || !scores) continue;
+    if (const std::optional<double> score = ComputeConditionScore(*whole_scores, *scores))
+      step.condition_scores[std::string(GetConditionName(condition))] = *score;
+  }
+  return is_complete;
+}
+
+std::optional<double> ComputeConditionScore(std::span<const DocumentScores> whole,
+                                            std::span<const DocumentScores> selected) {
+  DocumentScores whole_answers;
+  DocumentScores selected_answers;
+  for (size_t document = 0; document < selected.size(); ++document) {
+    for (size_t index = 0; index < selected[document].size(); ++index) {
+      if (!selected[document][index].is_prompt_rewritten) continue;
+      whole_answers.push_back(whole[document][index]);
+      selected_answers.push_back(selected[document][index]);
+    }
+  }
+  if (std::ssize(selected_answers) < kMinConditionAnswerCount) return std::nullopt;
+  SelectionStep step;
+  SetSelectionScores({&whole_answers, 1}, {&selected_answers, 1}, step);
+  return step.score;
+}
+
 void SetWholeDocumentScore(std::span<const DocumentScores> whole, CalibrationTable& table) {
   const EvaluationRow total = CompareScores(whole, whole).front();
   table.question_count = total.answer_count;
@@ -132,6 +179,7 @@ Result<std::optional<CalibrationTable>> AddAnswerScores(const Model& model, Ques
   SEQSPLIT_ASSIGN_OR_RETURN(const auto whole_scores, scorer.ScoreAnswers({}));
   if (whole_scores) SetWholeDocumentScore(*whole_scores, table);
   bool is_complete = whole_scores.has_value();
+  std::optional<QuestionScorer> condition_scorer;
   for (const double share : shares) {
     if (share == 1) continue;
     SEQSPLIT_ASSIGN_OR_RETURN(const auto selector, load_selector());
@@ -149,6 +197,7 @@ Result<std::optional<CalibrationTable>> AddAnswerScores(const Model& model, Ques
     if (seven_bit_settings && ReachesDefaultFloor(*seven_bit_settings, step)) {
       SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, score_answers(seven_bit_settings->compression));
       is_complete &= scores.has_value();
+      step.seven_bit_score = 0;  // Each shard then scores the conditions with 7 bits.
       if (whole_scores && scores) {
         SelectionStep seven_bit_step = step;
         SetSelectionScores(*whole_scores, *scores, seven_bit_step);
@@ -156,7 +205,13 @@ Result<std::optional<CalibrationTable>> AddAnswerScores(const Model& model, Ques
       }
     }
     SEQSPLIT_ASSIGN_OR_RETURN(const auto scores, score_answers(settings.compression));
-    is_complete &= scores.has_value();
+    if (!condition_scorer) {
+      SEQSPLIT_ASSIGN_OR_RETURN(QuestionScorer derived_scorer, scorer.DeriveConditionScorer());
+      condition_scorer.emplace(std::move(derived_scorer));
+    }
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool has_condition_scores,
+                              AddConditionScores(model, *condition_scorer, *selector, table, step));
+    is_complete &= scores.has_value() && has_condition_scores;
     if (!whole_scores || !scores) continue;
     SetSelectionScores(*whole_scores, *scores, step);
     if (!step.tasks.empty()) StoreSelectionStep(std::move(step), table);

@@ -21,8 +21,8 @@ inline constexpr std::array kDefaultSelectionShares = {0.12, 0.25};
 SelectionStep BuildSelectionStep(const ModelShape& shape, const CalibrationTable& table,
                                  double share, int prompt_token_count);
 
-// `prompt` is the result of EncodeQuestionPrompt for `question`. Its document counts as a file, and
-// the question's label replaces the routing probe.
+// `prompt` has the tokens of BuildQuestionChat for `question`, whose label replaces the routing
+// probe.
 PromptAnalysis AnalyzeQuestionPrompt(Selector& selector, const Tokenizer& tokenizer,
                                      std::span<const TokenId> prompt,
                                      const LabelledQuestion& question);
@@ -37,6 +37,16 @@ ReadingMethod BuildRepetitionMethod(Selector& selector, const Tokenizer& tokeniz
 // all got the whole document is left out, because it would raise the mean.
 void SetSelectionScores(std::span<const DocumentScores> whole,
                         std::span<const DocumentScores> selected, SelectionStep& step);
+
+// Sets the step's `condition_scores`. `condition_scorer` is a result of DeriveConditionScorer.
+// Returns false while results of other shards are missing.
+Result<bool> AddConditionScores(const Model& model, QuestionScorer& condition_scorer,
+                                Selector& selector, const CalibrationTable& table,
+                                SelectionStep& step);
+
+// Returns the score of SetSelectionScores for the answers that got passages, unless they are few.
+std::optional<double> ComputeConditionScore(std::span<const DocumentScores> whole,
+                                            std::span<const DocumentScores> selected);
 
 // Sets the table's `question_count` and `whole_document_score`.
 void SetWholeDocumentScore(std::span<const DocumentScores> whole, CalibrationTable& table);

@@ -105,6 +105,8 @@ std::string FormatAnswerScores(const CalibrationTable& table) {
     }
     if (step.seven_bit_score)
       text += fmt::format("With 7-bit passages it keeps {:.1f}%.\n", 100 * *step.seven_bit_score);
+    for (const auto& [condition, score] : step.condition_scores)
+      text += fmt::format("On {} requests it keeps {:.1f}%.\n", condition, 100 * score);
   }
   return text;
 }

@@ -30,6 +30,7 @@ struct PromptVariant {
   std::vector<TokenId> gap_tokens;
   std::string selection_step;  // Of the calibration table. Empty if nothing is dropped.
   TokenInsertion excerpt_note;
+  double max_selection_score = 1;  // The step's score under the request's RequestCondition.
 };
 
 // Generates a response. Events: any number of PrefillAdvanced if reports_progress is set,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -87,6 +88,9 @@ struct SelectionStep {
   int max_prompt_token_count = 0;  // Of the longest prompt that was scored. 0 if unknown.
   // The ranking that was scored. Only a borrowed step, whose score is no measurement, has none.
   std::optional<RankingIdentity> ranking;
+  // By the name of a RequestCondition, the same measure on requests under that condition. It is of
+  // 7-bit passages if the step has a seven_bit_score.
+  std::map<std::string, double> condition_scores;
 };
 
 struct CalibrationTable {

@@ -67,6 +67,10 @@ SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTab
                     .uses_draft_model = ranking.Get<bool>("uses_draft_model"),
                     .draft_model_hash = ranking.Get<std::string>("draft_model_hash", "")};
   }
+  if (fields.Contains("conditions")) {
+    for (const JsonFields& condition : fields.GetObjects("conditions"))
+      step.condition_scores[condition.Get<std::string>("condition")] = GetShare(condition, "score");
+  }
   if (step.prompt_token_count <= 0) fields.Reject("prompt_token_count", "must be positive");
   if (step.share <= (table.selection_steps.empty() ? 0 : table.selection_steps.back().share)) {
     fields.Reject("share", "must be positive and exceed the previous step's");
@@ -220,6 +224,8 @@ Json EncodeSelectionStep(const SelectionStep& step) {
                        {"uses_draft_model", step.ranking->uses_draft_model},
                        {"draft_model_hash", step.ranking->draft_model_hash}};
   }
+  for (const auto& [condition, score] : step.condition_scores)
+    json["conditions"].push_back({{"condition", condition}, {"score", score}});
   return json;
 }
 

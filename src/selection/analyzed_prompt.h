@@ -28,6 +28,7 @@ struct TurnSearch {
   int end_position = 0;
   RequestKind kind = RequestKind::kQuestion;
   RankingIdentity ranking_identity;
+  std::vector<RequestCondition> conditions;  // Without kSchema, which the prompt does not show.
 
   size_t GetSentenceCount() const { return ranking.relevances.size(); }
 };

@@ -42,6 +42,24 @@ int CountRequiredTokens(const AnalyzedPrompt& prompt) {
   return token_count;
 }
 
+// Each condition was scored alone, on questions. `conditions` is not empty.
+Result<double> GetConditionScore(const SelectionStep& step, double selection_floor,
+                                 RequestKind kind, std::span<const RequestCondition> conditions) {
+  const std::string name(GetConditionName(conditions.front()));
+  if (conditions.size() > 1 || kind != RequestKind::kQuestion) {
+    return MakeError(
+        ErrorCode::kUnsupported, "no selection step was scored on {} {} requests", name,
+        conditions.size() > 1 ? GetConditionName(conditions[1]) : GetScoredTaskName(kind));
+  }
+  const auto score = step.condition_scores.find(name);
+  if (score == step.condition_scores.end() || score->second < selection_floor) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "{} has no score for {} requests that reaches the selection floor", step.name,
+                     name);
+  }
+  return score->second;
+}
+
 }  // namespace
 
 std::string_view DescribeSelectability(Selectability selectability) {
@@ -90,7 +108,8 @@ TokenInsertion PromptAnalysis::GetExcerptNote() const {
                                          : TokenInsertion();
 }
 
-Status PromptAnalysis::CheckStepScore(const SelectionStep& step, double selection_floor) const {
+Result<double> PromptAnalysis::CheckStepScore(const SelectionStep& step, double selection_floor,
+                                              bool has_schema) const {
   constexpr ErrorCode kCode = ErrorCode::kUnsupported;
   if (GetSelectability() != Selectability::kSelectable)
     return MakeError(kCode, "{}", DescribeSelectability(GetSelectability()));
@@ -107,14 +126,19 @@ Status PromptAnalysis::CheckStepScore(const SelectionStep& step, double selectio
                      "{} was not scored with this node's sentence encoder and {} draft model",
                      step.name, search.ranking_identity.uses_draft_model ? "its" : "no");
   }
-  if (search.kind == RequestKind::kQuestion) return {};
+  std::vector<RequestCondition> conditions = search.conditions;
+  if (has_schema) conditions.push_back(RequestCondition::kSchema);
+  // A borrowed step has no measurement that a condition could void.
+  if (step.ranking && !conditions.empty())
+    return GetConditionScore(step, selection_floor, search.kind, conditions);
+  if (search.kind == RequestKind::kQuestion) return 1;
   const std::string_view task_name = GetScoredTaskName(search.kind);
   const auto task = std::ranges::find(step.tasks, task_name, &TaskScore::task);
   if (task == step.tasks.end() || ComputeKeptScore(*task) < selection_floor) {
     return MakeError(kCode, "{} has no {} score that reaches the selection floor", step.name,
                      task_name);
   }
-  return {};
+  return 1;
 }
 
 int PromptAnalysis::ComputeTokenBudget(const SelectionStep& step) const {

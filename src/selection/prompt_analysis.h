@@ -55,10 +55,12 @@ class PromptAnalysis {
   // Returns the text that tells the model that it reads excerpts, for a result of SelectRanges.
   TokenInsertion GetExcerptNote() const;
 
-  // Succeeds if the score of `step` was measured under this prompt's conditions: with the ranking
-  // of its last request, on documents of its length, and on that request's kind, whose own score
-  // must reach `selection_floor`. Otherwise the message is a clause, as from DescribeSelectability.
-  Status CheckStepScore(const SelectionStep& step, double selection_floor) const;
+  // Succeeds if `step` was scored under this prompt's conditions: with the ranking of its last
+  // request, on documents of its length, and on that request's kind or RequestCondition, whose own
+  // score must reach `selection_floor`. Returns the score of that condition, or 1 without one. An
+  // error's message is a clause, as from DescribeSelectability.
+  Result<double> CheckStepScore(const SelectionStep& step, double selection_floor,
+                                bool has_schema = false) const;
 
   // Returns the `token_budget` of SelectRanges under `step`. Follow-ups do not change it.
   int ComputeTokenBudget(const SelectionStep& step) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -17,6 +18,19 @@ enum class RequestKind : uint8_t {
 constexpr std::string_view GetScoredTaskName(RequestKind kind) {
   constexpr std::string_view kNames[] = {"", "scenario", "drafting", "letter"};
   return kNames[static_cast<size_t>(kind)];
+}
+
+// How a request differs from a first question in English that is answered in free text. A selection
+// step has a score for each.
+enum class RequestCondition : uint8_t { kFollowUp, kTranslated, kSchema };
+
+inline constexpr std::array kRequestConditions = {
+    RequestCondition::kFollowUp, RequestCondition::kTranslated, RequestCondition::kSchema};
+
+// Returns the key of `condition` in SelectionStep::condition_scores.
+constexpr std::string_view GetConditionName(RequestCondition condition) {
+  constexpr std::string_view kNames[] = {"follow-up", "translated", "schema"};
+  return kNames[static_cast<size_t>(condition)];
 }
 
 }  // namespace seqsplit

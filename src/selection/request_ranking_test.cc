@@ -49,9 +49,13 @@ class RequestRankingTest : public ::testing::Test {
       }
       return classes;
     };
-    return selector_->AnalyzePrompt(
-        tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages), "",
-        {.classify_lines = classify_lines_, .classify_requests = classify_requests});
+    return selector_->AnalyzePrompt(tokenizer_, prompt_, LocateTestMessages(tokenizer_, messages),
+                                    "",
+                                    {.classify_lines = classify_lines_,
+                                     .classify_requests = classify_requests,
+                                     .translate_request = [](std::string_view text) {
+                                       return text.starts_with("Кто") ? "Who pays?" : "";
+                                     }});
   }
 
   std::string SelectText(const std::string& document, const std::string& request,
@@ -192,6 +196,17 @@ TEST_F(RequestRankingTest, ScoreAppliesOnlyToTheScoredLengthAndRanking) {
   EXPECT_FALSE(analysis.CheckStepScore(step, 0));
   step.max_prompt_token_count = token_count;
   EXPECT_TRUE(analysis.CheckStepScore(step, 0));
+}
+
+TEST_F(RequestRankingTest, TranslatedRequestNeedsItsOwnScore) {
+  const PromptAnalysis analysis = AnalyzeRequest(BuildLeaseText(), "Кто платит за ремонт крыши?");
+  ASSERT_EQ(analysis.GetSelectability(), Selectability::kSelectable);
+  SelectionStep step{.prompt_token_count = 50000, .ranking = RankingIdentity()};
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.85));
+  step.condition_scores = {{"translated", 0.9}, {"schema", 1}};
+  EXPECT_EQ(analysis.CheckStepScore(step, 0.85).value_or(0), 0.9);
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.95));
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.85, /*has_schema=*/true));
 }
 
 TEST_F(RequestRankingTest, BudgetOfALongDocumentIsCappedButHoldsALongSystemMessage) {

@@ -214,12 +214,16 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                                    : std::make_unique<SentenceRanker>(sentences);
       ranker->SetEmbeddings(std::span(embeddings).first(count));
     }
+    std::vector<RequestCondition> conditions;
+    if (index > 0 && documents.turn_end_indices[index - 1] > 0)
+      conditions.push_back(RequestCondition::kFollowUp);
     std::vector<Query>& queries = questions[index].queries;
     if (const std::string& request = GetMainQuery(queries).text;
         !ranker->IsEnglishQuery(*encoder, request)) {
       const std::string translation =
           TranslateRequest(cache_scope, request, is_recent(index), routing);
       if (!translation.empty()) {
+        conditions.push_back(RequestCondition::kTranslated);
         queries = {EmbedRequest(*encoder, translation)};
         turn_expansions[index] =
             ExpandRequest(cache_scope, queries.front().text, is_recent(index), routing);
@@ -230,7 +234,7 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
     if (!ranking) return Selectability::kUnfamiliarText;
     searches.push_back({*std::move(ranking), turns[index].passage_position,
                         turns[index].end_position, questions[index].kind,
-                        turn_expansions[index].ranking});
+                        turn_expansions[index].ranking, std::move(conditions)});
   }
 
   result.sentences = std::move(documents.prompt_sentences);

@@ -178,6 +178,10 @@ def test_expansion_finds_the_clause_for_a_german_request_but_selects_nothing(
     wait_for_draft_state(node, "loaded")
     wait_until(lambda: "embedding_cache_bytes" in node.request_json("/v1/cluster"), 300)
     # No score covers a search by the draft model's headings alone.
+    long_body = body | {"max_tokens": 40000}  # Only passages would leave room for this limit.
+    assert (
+        node.request_json(CHAT_PATH, long_body, 400)["error"]["code"] == "context_length_exceeded"
+    )
     reply = node.request_json(CHAT_PATH, body)
     assert "read_share" not in reply["seqsplit"]
     assert has_clause_among_sources(node, reply["id"])

@@ -17,9 +17,10 @@ MODEL = "random:tiny,positions=16384"
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()
 SUPPLY_AGREEMENT = (SAMPLES_DIRECTORY / "supply-agreement.txt").read_text()
 LAW_QUESTION = "Which state's law governs this contract?"
+CONDITION_SCORES = {"follow-up": 0.88, "schema": 0.87}
 
 
-def create_cluster(directory, scored_token_count=50000):
+def create_cluster(directory, scored_token_count=50000, condition_scores=CONDITION_SCORES):
     model = json.loads(run_seqsplit("model", "--model", MODEL).stdout)
     task = {"task": "lookup", "question_count": 100, "whole_document_score": 1}
     steps = [
@@ -30,6 +31,7 @@ def create_cluster(directory, scored_token_count=50000):
             "compression_name": "lossless",
             "score": score,
             "tasks": [{**task, "score": score}],
+            "conditions": [{"condition": c, "score": s} for c, s in condition_scores.items()],
         }
         for share, score in ((0.06, 0.9), (0.12, 0.95))
     ]
@@ -153,6 +155,7 @@ def test_small_schema_is_kept_with_the_question(cluster):
     reply = cluster.nodes[0].request_json(CHAT_PATH, body)
     kept_text = decode_kept_text(read_record(cluster, reply))
     assert description in kept_text.partition(LAW_QUESTION)[2]
+    assert reply["seqsplit"]["selection_score"] == CONDITION_SCORES["schema"]
     cluster.verify_response(reply["id"])
 
 
@@ -209,6 +212,29 @@ def test_long_conversation_drops_the_passages_of_earlier_turns(cluster):
     text = decode_kept_text(read_record(cluster, reply))
     assert all(message["content"] in text for message in body["messages"][1:])
     assert "Minnesota" in text
+    assert reply["seqsplit"]["selection_score"] == CONDITION_SCORES["follow-up"]
+
+
+def test_request_is_not_selected_without_a_score_for_its_conditions(cluster, tmp_path):
+    def is_selected(node, is_follow_up, has_schema):
+        body = build_question(SUPPLY_AGREEMENT, min_tokens=0)
+        if is_follow_up:
+            body["messages"].append({"role": "assistant", "content": "Minnesota."})
+            body["messages"].append({"role": "user", "content": "Who is the Supplier?"})
+        if has_schema:
+            body["response_format"] = {"type": "json_schema", "json_schema": {"schema": {}}}
+        with node.open_url(CHAT_PATH, body) as response:
+            reply = json.load(response)
+        assert response.status == 200 or reply["error"]["code"] == "context_length_exceeded"
+        return response.status == 200
+
+    assert is_selected(cluster.nodes[0], is_follow_up=False, has_schema=True)
+    assert not is_selected(cluster.nodes[0], is_follow_up=True, has_schema=True)
+    with create_cluster(tmp_path, condition_scores={"schema": 0.8}) as other_cluster:
+        node = other_cluster.nodes[0]
+        assert is_selected(node, is_follow_up=False, has_schema=False)
+        assert not is_selected(node, is_follow_up=True, has_schema=False)
+        assert not is_selected(node, is_follow_up=False, has_schema=True)
 
 
 def test_repeated_passages_drop_nothing(cluster):

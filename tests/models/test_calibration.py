@@ -172,6 +172,23 @@ def test_selection_steps_are_scored_by_task_and_evaluate_reuses_the_answers(tmp_
     assert json.loads(path.read_text())["selection_steps"] == []
 
 
+def test_selection_steps_are_scored_on_follow_ups_and_schemas(tmp_path):
+    text = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:3000]
+    questions = []
+    for name in ["a.txt", "b.txt", "c.txt"]:
+        (tmp_path / name).write_text(f"{name}\n\n{text}")
+        questions += [
+            {"contract": name, "question": f"How much is the {amount}?", "answers": ["58,000"]}
+            for amount in ["deposit", "rent", "late charge", "fee"]
+        ]
+    (tmp_path / "questions.jsonl").write_text("\n".join(map(json.dumps, questions)))
+    path = tmp_path / "table.json"
+    flags = ["--documents", tmp_path, "--ranking-samples", 1, "--samples", 0, "--output", path]
+    run_seqsplit("calibrate", "--model", "random:tiny", *flags, "--selection-shares", 0.5)
+    (step,) = json.loads(path.read_text())["selection_steps"]
+    assert [entry["condition"] for entry in step["conditions"]] == ["follow-up", "schema"]
+
+
 def test_default_floor_allows_six_slices_of_the_default_model():
     report = json.loads(run_seqsplit("plans", "--model", DEFAULT_MODEL, "--json").stdout)
     steps = {step["name"]: step for step in report["steps"]}

@@ -88,15 +88,13 @@ ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
         !request.accuracy_floor && request.scope != ScopeParameter::kWhole &&
         (forces_passages ||
          request.structure_request.forced_property_count <= kMaxSelectablePropertyCount);
-    variants = list_variants(prompt_tokens, {.allows_selection = allows_selection,
-                                             .forces_passages = forces_passages,
-                                             .repeats_passages = request.repeats_passages,
-                                             .is_flex = request.metadata.is_flex,
-                                             .messages = ListPromptMessages(request.metadata)});
-  }
-  // The note would make the model write its phrase into a field, instead of null.
-  if (!request.structure_request.structure.AllowsFreeText()) {
-    for (PromptVariant& variant : variants) variant.excerpt_note = {};
+    variants = list_variants(prompt_tokens,
+                             {.allows_selection = allows_selection,
+                              .forces_passages = forces_passages,
+                              .has_schema = !request.structure_request.structure.AllowsFreeText(),
+                              .repeats_passages = request.repeats_passages,
+                              .is_flex = request.metadata.is_flex,
+                              .messages = ListPromptMessages(request.metadata)});
   }
   const size_t answer_token_count = std::max({sampling.max_tokens(), sampling.min_tokens(), 1});
   std::erase_if(variants, [&](const PromptVariant& variant) {

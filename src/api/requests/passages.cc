@@ -158,11 +158,16 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }
   const double selection_floor = services.cluster.GetSettings()->selection_floor.value_or(1);
+  // The note would make the model write its phrase into a field, instead of null.
+  const TokenInsertion excerpt_note =
+      options.has_schema ? TokenInsertion() : analysis.GetExcerptNote();
   std::vector<std::string> obstacles;
   for (const SelectionStep& step : steps) {
-    if (const Status status = analysis.CheckStepScore(step, selection_floor); !status) {
-      if (std::ranges::count(obstacles, status.error().message) == 0)
-        obstacles.push_back(status.error().message);
+    const Result<double> max_score =
+        analysis.CheckStepScore(step, selection_floor, options.has_schema);
+    if (!max_score) {
+      if (std::ranges::count(obstacles, max_score.error().message) == 0)
+        obstacles.push_back(max_score.error().message);
       continue;
     }
     list.selection_obstacle = "no permitted selection step fits this request";
@@ -172,7 +177,7 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
       std::vector<TokenRange> ranges = analysis.SelectRanges(token_budget, first_turn);
       if (ranges.empty()) continue;
       list.variants.push_back(
-          {std::move(ranges), analysis.GetGapTokens(), step.name, analysis.GetExcerptNote()});
+          {std::move(ranges), analysis.GetGapTokens(), step.name, excerpt_note, *max_score});
     }
   }
   if (list.selection_obstacle.empty())

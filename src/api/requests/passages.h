@@ -21,6 +21,7 @@ struct RequestContext;
 struct PassageOptions {
   bool allows_selection = true;
   bool forces_passages = false;   // See RoutingOptions.
+  bool has_schema = false;        // The answer cannot be free text.
   bool repeats_passages = false;  // Whenever the whole prompt is read.
   bool is_flex = false;
   EmbeddingLimits limits;

@@ -44,7 +44,8 @@ void PromptVariants::ApplyProposal(const wire::PlanReply::Proposal& proposal,
   SetKeptRanges(header, variants_.front().kept_ranges, variants_.front().gap_tokens,
                 variants_.front().excerpt_note);
   header.set_calibrated_accuracy(proposal.calibrated_accuracy());
-  header.set_selection_score(proposal.selection_score());
+  header.set_selection_score(
+      std::min(proposal.selection_score(), variants_.front().max_selection_score));
 }
 
 }  // namespace seqsplit

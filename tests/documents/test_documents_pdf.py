@@ -353,3 +353,18 @@ def test_render_modes_show_only_text_that_is_painted():
         canvas.drawString(50, 550, "white and bold", mode=2)
 
     assert read_pages(paint) == "Painted\nOutlined"
+
+
+@pytest.mark.parametrize(
+    "markup",
+    [
+        "{red}two</font> {blue}five</font>-year",
+        "{red}two</font> {blue}five</font> year",
+        "{red}2</font> {blue}5</font> year",
+    ],
+)
+def test_red_count_before_a_colored_adjective_is_not_deleted(markup):
+    markup = markup.format(red="<font color=red>", blue="<font color=blue>")
+    sentence = f"The tenant has {markup} options."
+    assert "[deleted" not in convert_paragraph(sentence)["text"]
+    assert "[deleted" not in convert(f"<html><p>{sentence}</html>".encode())["text"]

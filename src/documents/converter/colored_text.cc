@@ -72,6 +72,17 @@ bool AreAlternativeNumberWords(const std::string& old_text, const std::string& n
   return std::regex_match(numbers, kNumbers) && !std::regex_match(numbers, kCompound);
 }
 
+// Returns whether the number that ends `number_text` starts an adjective, as in "five-year options"
+// or "5 year options". A number before it can then be a count.
+bool StartsAdjective(std::string_view number_text, std::string_view following_text) {
+  constexpr size_t kMaxContextBytes = 16;
+  static const std::regex kSuffix(
+      R"(^(?:[a-z]|(?:-|‐|‑|–)\w| ?(?:minute|hour|day|week|month|year|dollar|foot|inch)\b))");
+  const std::string suffix = std::string(number_text.ends_with(' ') ? " " : "")
+                                 .append(following_text, 0, kMaxContextBytes);
+  return std::regex_search(suffix, kSuffix);
+}
+
 // Adjacent texts of one color, with the white space after them.
 struct ColoredRun : ColoredText {
   size_t begin = 0, end = 0;  // Indexes of the texts.
@@ -155,6 +166,7 @@ ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {
       continue;
     }
     const bool is_separated = old_run.text.ends_with(' ') || new_run.text.starts_with(' ');
+    if (is_separated && next.continues_line && StartsAdjective(new_run.text, next.text)) continue;
     for (size_t text_index = old_run.begin; text_index < (is_separated ? old_run : new_run).end;
          ++text_index) {
       marks[text_index] = text_index < old_run.end ? Mark::kDeleted : Mark::kInserted;

@@ -29,3 +29,17 @@ Test: `test_box_elsewhere_removes_neither_embossed_nor_clipped_text`.
 
 **Failed attempt.** A prototype estimated each word's position from Helvetica's widths, for a box that LibreOffice omits or where it is not installed. The reference was LibreOffice's layout of 90 contract paragraphs
 in three fonts, with 450 boxes over one word each. One mean width found 149 covered words, and removed a visible word in 307 cases. Requiring three widths to agree found 39, and removed 18. A different line break moves every later word.
+
+## A substitute font moved visible text under a box
+
+**Found by** a tester of the fix above. Visible words beside or above a box were left out when the author's font was not installed.
+
+**Cause.** LibreOffice's fallback, DejaVu, is up to a third wider than common fonts. An earlier repair exempted only a box with empty paragraphs at its anchor, and so also kept text that such a box covers.
+
+**Fix.** That rule is gone. For glyphs in a substitute font, `CoverDetector` estimates the position with a narrow font: further left by 26% of the width since the last tab or cell, and further up by 26% of the long lines since the box's origin. A glyph is covered only if both positions are under the box.
+
+**Rejected.** A second export with another font needs an edited copy of each of four formats.
+
+**Cost.** Without its font, a word in the middle of a line under a small box is read, with the warning. Before, its neighbours were removed instead, unless the font was as wide as DejaVu.
+
+**Tests.** The two that start with `test_substitute_font`, and `test_covered_text_before_empty_paragraphs_is_omitted`.

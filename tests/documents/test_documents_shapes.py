@@ -110,10 +110,10 @@ def build_rtf_with_box(font_name, origin, top_twips, empty_paragraph_count, is_a
 
 
 @pytest.mark.parametrize(
-    ("origin", "top_twips", "is_anchor_empty"), [("page", 4300, True), ("para", 2860, False)]
+    "layout", [("page", 4300, 6, True), ("para", 2860, 6, False), ("page", 4300, 0, False)]
 )
-def test_substitute_font_moves_no_text_under_a_box(origin, top_twips, is_anchor_empty):
-    document = convert(build_rtf_with_box("Missing Font", origin, top_twips, 6, is_anchor_empty))
+def test_substitute_font_moves_no_text_under_a_box(layout):
+    document = convert(build_rtf_with_box("Missing Font", *layout))
     assert document["text"].split() == [*RECITAL.split(), "Signed."]
 
 
@@ -123,6 +123,7 @@ def test_substitute_font_moves_no_text_under_a_box(origin, top_twips, is_anchor_
         ("Times New Roman", "page", 2000, 6),
         ("Missing Font", "para", 0, 6),
         ("Missing Font", "page", 2000, 1),
+        ("Missing Font", "page", 2000, 6),
     ],
 )
 def test_covered_text_before_empty_paragraphs_is_omitted(
@@ -130,3 +131,20 @@ def test_covered_text_before_empty_paragraphs_is_omitted(
 ):
     rtf = build_rtf_with_box(font_name, origin, top_twips, empty_paragraph_count, False)
     assert convert(rtf)["text"].count("$4,100") < 10
+
+
+@pytest.mark.parametrize(
+    ("line", "expected"),
+    [
+        ("The price of the whole lot is $95,000", "The price of the whole lot is $95,000"),
+        (r"The price is\tab $95,000", "The price is"),
+    ],
+    ids=["visible", "covered after a tab"],
+)
+def test_substitute_font_moves_no_text_under_a_box_beside_it(line, expected):
+    """The first line is 178 points wide in Times New Roman, and the box starts at 185."""
+    box = rb"\shpleft3700\shptop0\shpright6000\shpbottom300\shpwr3\shpbxcolumn\shpbypara"
+    box += rb"\shpfblwtxt0{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 0}}"
+    header = rb"{\rtf1{\fonttbl{\f0 Missing Font;}}\f0\tx3800 "
+    rtf = header + rb"{\shp{\*\shpinst" + box + b"}}" + line.encode() + rb"\par}"
+    assert convert(rtf)["text"].strip() == expected

@@ -25,33 +25,91 @@ struct RenderedText {
 
 bool IsGraphic(char32_t code) { return u_isgraph(static_cast<UChar32>(code)); }
 
-// A glyph is also hidden if its cell or text box clips it, or if it is embossed in white.
-bool IsPaintedOver(const PdfGlyph& glyph, const PdfDrawing& drawing) {
-  const Rectangle center = glyph.GetCenter();
-  return std::ranges::any_of(drawing.painted_areas, [&](const auto& area) {
-    const auto& [bounds, glyph_count] = area;
-    return glyph.draw_index < glyph_count && bounds.ContainsCenter(center);
-  });
-}
+// LibreOffice's substitute for a missing font is wider than most fonts, so it moves text to the
+// right and down. A glyph is covered only if it would also be with a narrow font.
+class CoverDetector {
+ public:
+  CoverDetector(std::set<int> substitute_font_ids, std::vector<ShapePlacement> shapes)
+      : substitute_font_ids_(std::move(substitute_font_ids)), shapes_(std::move(shapes)) {}
 
-void AppendPageText(PdfDrawing drawing, RenderedText& text) {
-  std::vector<std::pair<PdfGlyph, bool>> glyphs;  // With whether a shape hides it.
-  glyphs.reserve(drawing.glyphs.size() + drawing.hidden_glyphs.size());
-  for (PdfGlyph& glyph : drawing.glyphs) glyphs.emplace_back(std::move(glyph), false);
-  for (const PdfGlyph& glyph : drawing.hidden_glyphs)
-    glyphs.emplace_back(glyph, IsPaintedOver(glyph, drawing));
-  std::ranges::stable_sort(glyphs, {}, [](const auto& entry) { return entry.first.draw_index; });
+  // Returns the draw indexes of the covered glyphs. Call it for each page in order. `glyphs` has
+  // all glyphs of `drawing`, in the order of drawing.
+  std::set<size_t> FindCoveredGlyphs(const PdfDrawing& drawing, std::span<const PdfGlyph> glyphs) {
+    constexpr double kMaxExcessShare = 0.26;  // DejaVu Serif against Garamond.
+    constexpr double kLineHeightEm = 1.2, kMinWrappedWidthShare = 0.4;
+    std::map<size_t, double> shifts_by_draw_index;
+    std::map<double, double> shifts_by_baseline;  // What each wrapped line adds to later ones.
+    double shift = 0;
+    for (size_t index = 0; index < glyphs.size(); ++index) {
+      const PdfGlyph &glyph = glyphs[index], &previous = glyphs[std::max<size_t>(index, 1) - 1];
+      // The position after a tab or at the start of a cell does not depend on the font.
+      if (std::hypot(glyph.x - previous.x - previous.advance, glyph.y - previous.y) >
+          glyph.font_size)
+        shift = 0;
+      shifts_by_draw_index[glyph.draw_index] = shift;
+      if (substitute_font_ids_.contains(glyph.font_id)) shift += kMaxExcessShare * glyph.advance;
+      if (shift > kMaxExcessShare * kMinWrappedWidthShare * drawing.page_box.GetWidth())
+        shifts_by_baseline[glyph.y] = kMaxExcessShare * kLineHeightEm * glyph.font_size;
+    }
+    const auto sum_line_shifts = [&](double top, double bottom) {
+      double sum = 0;
+      for (const auto& [baseline, line_shift] : shifts_by_baseline)
+        sum += baseline > top && baseline < bottom ? line_shift : 0;
+      return sum;
+    };
+    std::set<size_t> draw_indexes;
+    // A glyph is also hidden if its cell or text box clips it, or if it is embossed in white.
+    for (const PdfGlyph& glyph : drawing.hidden_glyphs) {
+      const Rectangle center = glyph.GetCenter();
+      for (const auto& [bounds, glyph_count] : drawing.painted_areas) {
+        if (glyph.draw_index >= glyph_count || !bounds.ContainsCenter(center)) continue;
+        const std::optional<double> anchor_y = FindAnchorY(bounds);
+        const double vertical_shift =
+            sum_line_shifts(anchor_y.value_or(0), center.top) + (anchor_y ? 0 : earlier_shift_);
+        if (bounds.ContainsPoint(center.left - shifts_by_draw_index[glyph.draw_index],
+                                 center.top - vertical_shift))
+          draw_indexes.insert(glyph.draw_index);
+      }
+    }
+    earlier_shift_ += sum_line_shifts(0, HUGE_VAL);
+    return draw_indexes;
+  }
+
+ private:
+  // Returns the top of the paragraph that the shape with `bounds` moves with, or no value if it is
+  // fixed on the page. A shape that `shapes_` lacks counts as starting at its paragraph.
+  std::optional<double> FindAnchorY(const Rectangle& bounds) const {
+    const auto shape = std::ranges::find_if(shapes_, [&](const ShapePlacement& shape) {
+      return std::hypot(bounds.GetWidth() - shape.width, bounds.GetHeight() - shape.height) <
+             kSizeTolerancePoints;
+    });
+    if (shape == shapes_.end()) return bounds.top;
+    return shape->offset_from_paragraph.transform(
+        [&](double offset) { return bounds.top - offset; });
+  }
+
+  const std::set<int> substitute_font_ids_;
+  const std::vector<ShapePlacement> shapes_;
+  double earlier_shift_ = 0;  // Of the lines of earlier pages.
+};
+
+void AppendPageText(const PdfDrawing& drawing, CoverDetector& detector, RenderedText& text) {
+  std::vector<PdfGlyph> glyphs = drawing.glyphs;
+  glyphs.insert(glyphs.end(), drawing.hidden_glyphs.begin(), drawing.hidden_glyphs.end());
+  std::ranges::stable_sort(glyphs, {}, &PdfGlyph::draw_index);
+  const std::set<size_t> covered_indexes = detector.FindCoveredGlyphs(drawing, glyphs);
   for (size_t begin = 0, end = 1; begin < glyphs.size(); begin = end++) {
-    while (end < glyphs.size() && AreAdjacent(glyphs[end - 1].first, glyphs[end].first) &&
-           !u_hasBinaryProperty(static_cast<UChar32>(glyphs[end].first.text[0]), UCHAR_IDEOGRAPHIC))
+    while (end < glyphs.size() && AreAdjacent(glyphs[end - 1], glyphs[end]) &&
+           !u_hasBinaryProperty(static_cast<UChar32>(glyphs[end].text[0]), UCHAR_IDEOGRAPHIC))
       ++end;
     const size_t offset = text.characters.size();
     // One character hides its word, because the rest of a number has another value.
     bool is_covered = false;
     for (size_t index = begin; index < end; ++index) {
-      const auto& [glyph, is_hidden] = glyphs[index];
+      const PdfGlyph& glyph = glyphs[index];
       std::ranges::copy_if(glyph.text, std::back_inserter(text.characters), IsGraphic);
-      is_covered |= is_hidden && std::ranges::any_of(glyph.text, u_isalnum);
+      is_covered |=
+          covered_indexes.contains(glyph.draw_index) && std::ranges::any_of(glyph.text, u_isalnum);
     }
     if (is_covered) text.covered_words.emplace_back(offset, text.characters.size() - offset);
   }
@@ -81,11 +139,13 @@ std::vector<size_t> FindBestMatches(std::u32string_view source, std::u32string_v
   return matches;
 }
 
-// Returns whether `pdf_bytes` has a font that `package` does not name, and that lacks the metrics
-// of one that it names.
-bool HasSubstituteFont(const DocxPackage& package, std::string_view pdf_bytes) {
+// Returns the IDs of the fonts in `pdf_bytes` that `package` does not name, and that lack the
+// metrics of one that it names.
+std::set<int> FindSubstituteFonts(const DocxPackage& package, std::string_view pdf_bytes) {
   static const std::map<std::string, std::string> metric_equivalents = {
       {"Arial", "LiberationSans"},
+      {"Helvetica", "NimbusSans"},
+      {"Times", "NimbusRoman"},
       {"TimesNewRoman", "LiberationSerif"},
       {"CourierNew", "LiberationMono"},
       {"Calibri", "Carlito"},
@@ -100,7 +160,11 @@ bool HasSubstituteFont(const DocxPackage& package, std::string_view pdf_bytes) {
       families.insert(std::move(family));
     }
   }
-  return !std::ranges::includes(families, ListPdfFontFamilies(pdf_bytes));
+  std::set<int> font_ids;
+  for (const auto& [font_id, family] : ListPdfFontFamilies(pdf_bytes)) {
+    if (!families.contains(family)) font_ids.insert(font_id);
+  }
+  return font_ids;
 }
 
 }  // namespace
@@ -109,19 +173,9 @@ bool RemoveCoveredText(const DocxPackage& package, std::string_view pdf_bytes,
                        const DocxContrast& contrast) {
   RenderedText rendered;
   const pugi::xml_node body = package.GetPart("officeDocument").child("body");
-  // A substitute font moves text into the space that the author reserved for a shape.
-  std::vector<ShapeSize> ignored_sizes = ListShapesWithReservedSpace(body);
-  if (!ignored_sizes.empty() && !HasSubstituteFont(package, pdf_bytes)) ignored_sizes.clear();
-  const auto is_ignored = [&](const std::pair<Rectangle, size_t>& area) {
-    return std::ranges::any_of(ignored_sizes, [&](const ShapeSize& size) {
-      return std::hypot(area.first.GetWidth() - size.width, area.first.GetHeight() - size.height) <
-             kSizeTolerancePoints;
-    });
-  };
-  VisitPdfDrawings(pdf_bytes, [&](PdfDrawing drawing) {
-    std::erase_if(drawing.painted_areas, is_ignored);
-    AppendPageText(std::move(drawing), rendered);
-  });
+  CoverDetector detector(FindSubstituteFonts(package, pdf_bytes), ListShapePlacements(body));
+  VisitPdfDrawings(pdf_bytes,
+                   [&](const PdfDrawing& drawing) { AppendPageText(drawing, detector, rendered); });
   // A text box is drawn after the paragraph that contains its anchor.
   std::vector<pugi::xml_node> elements;
   for (const char* query :

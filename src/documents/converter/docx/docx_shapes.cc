@@ -8,9 +8,7 @@
 namespace seqsplit {
 namespace {
 
-constexpr int64_t kMinLineHeightEmu = 127'000;            // 10 points.
-constexpr int64_t kMaxEmptyParagraphHeightEmu = 330'200;  // 26 points, with its spacing.
-constexpr int64_t kMinReservedLineCount = 2;  // One empty paragraph only separates two others.
+constexpr int64_t kMinLineHeightEmu = 127'000;  // 10 points.
 constexpr int64_t kMaxPageLineCount = 70;
 constexpr size_t kMaxLineBytes = 130;
 constexpr int64_t kMaxCharacterWidthEmu = 88'900;  // 7 points.
@@ -57,44 +55,20 @@ size_t CountTextBytes(pugi::xml_node paragraph) {
   return byte_count;
 }
 
-// Counts the consecutive empty paragraphs that include or directly follow `paragraph`.
-int64_t CountEmptyParagraphs(pugi::xml_node paragraph) {
-  int64_t count = 0;
-  const auto count_siblings = [&](pugi::xml_node node, bool is_forward) {
-    for (; node && count < kMaxPageLineCount && CountTextBytes(node) == 0;
-         node = is_forward ? node.next_sibling() : node.previous_sibling())
-      count += std::string_view(node.name()) == "p";
-  };
-  count_siblings(paragraph, /*is_forward=*/false);
-  count_siblings(paragraph.next_sibling(), /*is_forward=*/true);
-  return count;
-}
-
-// Returns whether some font puts all of `shape` over the empty paragraphs at its anchor.
-bool HasReservedSpace(pugi::xml_node shape) {
-  const pugi::xml_node paragraph = FindAncestor(shape, "p");
-  const int64_t empty_count = CountEmptyParagraphs(paragraph);
-  const int64_t height_emu = shape.child("extent").attribute("cy").as_llong();
-  if (std::min(empty_count, height_emu / kMinLineHeightEmu) < kMinReservedLineCount ||
-      height_emu > empty_count * kMaxEmptyParagraphHeightEmu)
-    return false;
-  const std::optional<int64_t> top_emu = GetOffsetFromParagraph(shape);
-  const auto min_line_count =
-      static_cast<int64_t>((CountTextBytes(paragraph) + kMaxLineBytes - 1) / kMaxLineBytes);
-  return !top_emu || *top_emu / kMinLineHeightEmu >= min_line_count;
-}
-
 }  // namespace
 
-std::vector<ShapeSize> ListShapesWithReservedSpace(pugi::xml_node body) {
-  std::vector<ShapeSize> sizes;
+std::vector<ShapePlacement> ListShapePlacements(pugi::xml_node body) {
+  std::vector<ShapePlacement> placements;
   for (const pugi::xpath_node& match : body.select_nodes(kShapesOverText)) {
-    if (!HasReservedSpace(match.node())) continue;
     const pugi::xml_node extent = match.node().child("extent");
-    sizes.push_back({extent.attribute("cx").as_double() / kEmuPerPoint,
-                     extent.attribute("cy").as_double() / kEmuPerPoint});
+    if (!extent) continue;
+    placements.push_back({extent.attribute("cx").as_double() / kEmuPerPoint,
+                          extent.attribute("cy").as_double() / kEmuPerPoint,
+                          GetOffsetFromParagraph(match.node()).transform([](int64_t offset_emu) {
+                            return static_cast<double>(offset_emu) / kEmuPerPoint;
+                          })});
   }
-  return sizes;
+  return placements;
 }
 
 DocxLineIndex::DocxLineIndex(pugi::xml_node body) {

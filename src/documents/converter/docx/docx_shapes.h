@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <pugixml.hpp>
 #include <vector>
 
@@ -25,12 +26,14 @@ class DocxLineIndex {
 // Returns whether an opaque shape or a picture in front of the text of `body` can overlap it.
 bool CanShapeCoverText(pugi::xml_node body);
 
-struct ShapeSize {
-  double width, height;  // In points.
+// In points.
+struct ShapePlacement {
+  double width, height;
+  std::optional<double>
+      offset_from_paragraph;  // Of its top. No value if that is fixed on the page.
 };
 
-// Returns the size of each shape in front of the text of `body` for which empty paragraphs at its
-// anchor reserve space.
-std::vector<ShapeSize> ListShapesWithReservedSpace(pugi::xml_node body);
+// Returns the placement of each DrawingML shape in front of the text of `body`.
+std::vector<ShapePlacement> ListShapePlacements(pugi::xml_node body);
 
 }  // namespace seqsplit

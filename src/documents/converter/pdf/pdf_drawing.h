@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -91,7 +92,8 @@ PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number);
 // has more than kMaxPdfPageCount pages.
 void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawing)>& visit_page);
 
-// Returns the PostScript names of the fonts in the PDF file `bytes`, without subset tag and style.
-std::set<std::string> ListPdfFontFamilies(std::string_view bytes);
+// Returns the PostScript names of the fonts in the PDF file `bytes`, without subset tag and style,
+// by their PdfGlyph::font_id.
+std::map<int, std::string> ListPdfFontFamilies(std::string_view bytes);
 
 }  // namespace seqsplit

@@ -315,15 +315,15 @@ void VisitPdfDrawings(std::string_view bytes, const std::function<void(PdfDrawin
   }
 }
 
-std::set<std::string> ListPdfFontFamilies(std::string_view bytes) {
+std::map<int, std::string> ListPdfFontFamilies(std::string_view bytes) {
   const std::unique_ptr<PDFDoc> pdf = OpenPdf(bytes);
   if (!pdf->isOk()) return {};
-  std::set<std::string> families;
+  std::map<int, std::string> families;
   for (FontInfo* pointer : FontInfoScanner(pdf.get()).scan(pdf->getNumPages())) {
     const std::unique_ptr<FontInfo> font(pointer);
     std::string name = font->getName().value_or("");
     name.erase(0, name.find('+') + 1);
-    families.insert(name.substr(0, name.find('-')));
+    families[font->getRef().num] = name.substr(0, name.find('-'));
   }
   return families;
 }

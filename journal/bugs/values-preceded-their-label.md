@@ -38,3 +38,15 @@ A single label on the last value's baseline moves only after another row, or nex
 **Failed attempt.** The first draft merged two labels of which one had no value, took the second word of the previous label for a value, and let one label below a heading show a table's alignment. Generated tables showed all three. Requiring two such labels between rules failed `test_values_follow_a_label_of_one_or_two_lines`, whose first row has no rule above it.
 
 **Cost.** Without rules, a wrapped label in capitals on the baselines of values reads as in 0.3.0. So does a label at the bottom of a table's first row, unless the next row has one too. A single label below a heading in a later row has the drawing of a label at the bottom of its row, so the heading becomes its first value.
+
+## Scans
+
+**A title page became a table.** "Between:" and "Dated:" at the left, between centred lines, passed for centred labels and moved above the wrong names. Lines of text with one centre are no longer values.
+
+**A warning for the rest.** A scan's table gets one if a line without a label is as near to the label below it as to the line above. Text above a label at the bottom of a ruled row no longer counts as a subtotal.
+
+**Failed attempt.** Rows were delimited by a wider line pitch, for labels of any alignment. Of 488 scanned tables, 14 became right and 7 wrong, and another title page became a table: OCR's baselines vary by as much as a row's padding. It was undone.
+
+**Cost.** A scan with subtotals, or with values of several lines and no padding, gets the warning although it is read right.
+
+**Tests.** `test_scanned_title_page_keeps_its_lines`; the expected failure `test_amount_above_its_label_in_a_scan_follows_it`.

@@ -171,7 +171,7 @@ def test_values_follow_a_short_label_at_the_bottom_of_the_last_row():
     assert_row_order(convert(output.getvalue())["text"], rows)
 
 
-def convert_cells(cells):
+def draw_cells(cells):
     """Draws the lines of each (x, top, lines) in `cells` before those of the next."""
 
     def paint(canvas):
@@ -179,7 +179,15 @@ def convert_cells(cells):
             for index, line in enumerate(lines):
                 canvas.drawString(x, top - 14 * index, line)
 
-    return convert(draw_pdf(paint))
+    return draw_pdf(paint)
+
+
+def convert_cells(cells):
+    return convert(draw_cells(cells))
+
+
+def scan_cells(cells):
+    return convert(encode_image(scan_first_page(draw_cells(cells)), "PNG"))
 
 
 FIRST_ROW = [(72, 700, ["Term"]), (170, 700, ["24 months"])]
@@ -303,9 +311,10 @@ CHARGES = [["Rent", "Heat", "Water"], ["$900", "$80", "$20"]]
 
 
 @pytest.mark.parametrize(("prose_x", "table_x"), [(72, 330), (330, 72)])
-def test_prose_beside_a_table_is_not_interleaved(prose_x, table_x):
+@pytest.mark.parametrize("read_cells", [convert_cells, scan_cells])
+def test_prose_beside_a_table_is_not_interleaved(read_cells, prose_x, table_x):
     cells = [(table_x, 700, CHARGES[0]), (table_x + 100, 700, CHARGES[1])]
-    text = convert_cells([(prose_x, 700, PROSE), *cells])["text"]
+    text = read_cells([(prose_x, 700, PROSE), *cells])["text"]
     assert "| Rent | $900 |\n| Heat | $80 |\n| Water | $20 |" in text
     assert " ".join(PROSE) in " ".join(text.split())
 
@@ -314,6 +323,30 @@ def test_column_of_remarks_stays_in_its_rows():
     remarks = ["paid on the first day.", "billed by the supplier.", "shared with the office."]
     cells = [(72, 700, CHARGES[0]), (172, 700, CHARGES[1]), (330, 700, remarks)]
     assert "| Heat | $80 | billed by the supplier. |" in convert_cells(cells)["text"]
+
+
+def test_wrapped_remarks_of_a_scan_stay_in_their_rows():
+    remarks = ["It is paid by the tenant on", "the first day of each month."]
+    remarks += ["It is billed by the supplier at", "the end of each quarter."]
+    cells = [(72, 700, ["Rent", "", "Heat"]), (172, 700, ["$900", "", "$80"]), (330, 700, remarks)]
+    document = scan_cells(cells)
+    assert "| Heat | $80 | It is billed" in document["text"]
+    assert "without a label" not in str(document["warnings"])
+
+
+def test_scanned_title_page_keeps_its_lines():
+    lines = ["LEASE AGREEMENT", "Between:", "Acme Holdings Ltd"]
+    lines += ["And:", "Jane Roe", "Dated:", "First of May"]
+
+    def paint(canvas):
+        for index, line in enumerate(lines):
+            if line.endswith(":"):
+                canvas.drawString(72, 700 - 28 * index, line)
+            else:
+                canvas.drawCentredString(300, 700 - 28 * index, line)
+
+    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
+    assert text.split() == " ".join(lines).split()
 
 
 def read_notes(title_size, first_lines, line_count):

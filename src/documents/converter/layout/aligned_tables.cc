@@ -75,6 +75,27 @@ bool AreSegmentsAligned(const std::vector<Segment>& segments) {
   return 2 * aligned_count > body_count;
 }
 
+// Returns whether a scan's `rows` have a line without a label that is as near to the label below it
+// as to the line above it, and that continues no sentence.
+bool HasAmbiguousLabel(std::span<const TextRow> rows, const Rectangle& first_column) {
+  constexpr double kMaxPitchRatio = 1.15;
+  const auto has_label = [&](size_t index) { return rows[index][0].box.left < first_column.right; };
+  const auto get_pitch = [&](size_t index) {
+    return rows[index][0].box.bottom - rows[index - 1][0].box.bottom;
+  };
+  for (size_t index = 1; index < rows.size() && GetDrawRange(rows).second == 0; ++index) {
+    if (!has_label(index) || has_label(index - 1)) continue;
+    const bool continues_sentence = StartsInLowerCase(rows[index - 1]) &&
+                                    !std::ranges::any_of(SplitCells(rows[index]), [](auto cell) {
+                                      return StartsInLowerCase(TextRow(cell.begin(), cell.end()));
+                                    });
+    if (index == 1 ||
+        (!continues_sentence && get_pitch(index) < kMaxPitchRatio * get_pitch(index - 1)))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
@@ -118,8 +139,10 @@ AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
     continued_columns.clear();
   }
   ColumnLayout layout = AssignColumns(JoinWrappedRows(lines), std::move(continued_columns));
-  return {FormatTableCells(layout.cells), row_count, std::move(layout.columns),
-          HasAmbiguousEmptyCell(layout.cells), layout.has_ambiguous_heading};
+  const bool has_ambiguous_label = HasAmbiguousLabel(rows.first(row_count), layout.columns[0]);
+  return {FormatTableCells(layout.cells), row_count,
+          std::move(layout.columns),      HasAmbiguousEmptyCell(layout.cells),
+          layout.has_ambiguous_heading,   has_ambiguous_label};
 }
 
 }  // namespace seqsplit

@@ -13,6 +13,7 @@ struct AlignedTable {
   std::vector<Rectangle> columns;
   bool has_ambiguous_cell = false;     // See merged_cells.h.
   bool has_ambiguous_heading = false;  // See table_columns.h.
+  bool has_ambiguous_label = false;    // A scan's line without a label can belong to the next one.
 };
 
 // Formats the table at the start of `rows`, whose columns only white space separates. If it

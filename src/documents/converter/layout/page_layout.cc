@@ -261,6 +261,28 @@ std::vector<TextLine> OrderColumns(std::span<const TextRow> rows,
   return lines;
 }
 
+// Returns whether most of `table_rows` are beside the sentence that the previous one is beside. The
+// remarks of a table start again in each row.
+bool DoSentencesSpanRows(std::span<const TextRow> prose_lines,
+                         std::span<const TextRow> table_rows) {
+  size_t compared_count = 0, spanned_count = 0;
+  for (size_t index = 1; index < table_rows.size(); ++index) {
+    const auto find_next_line = [&](const TextRow& row) {
+      return std::ranges::find_if(prose_lines, [&](const TextRow& line) {
+        return line[0].box.bottom > row[0].box.bottom + row[0].font_size / 2;
+      });
+    };
+    const std::span lines(find_next_line(table_rows[index - 1]), find_next_line(table_rows[index]));
+    if (lines.empty() || lines.data() == prose_lines.data()) continue;
+    ++compared_count;
+    spanned_count += std::ranges::all_of(lines, [](const TextRow& line) {
+      return StartsInLowerCase(line) && !(&line - 1)->back().text.ends_with('.');
+    });
+  }
+  return !StartsInLowerCase(prose_lines[0]) && spanned_count > 0 &&
+         2 * spanned_count >= compared_count;
+}
+
 // Returns no lines unless the first or last of `intervals` has prose that is drawn apart from a
 // table in the others. A column of remarks is drawn with its rows, and the table must keep labels.
 std::vector<TextLine> OrderProseAndTable(std::span<const TextRow> rows,
@@ -274,10 +296,13 @@ std::vector<TextLine> OrderProseAndTable(std::span<const TextRow> rows,
       sides[word.box.left >= gutter_x].push_back(word);
     const std::vector<Word>&prose = sides[is_prose_right], &table = sides[!is_prose_right];
     const auto prose_range = GetDrawRange({&prose, 1}), table_range = GetDrawRange({&table, 1});
-    if (prose_range.second >= table_range.first && table_range.second >= prose_range.first)
+    const std::vector<TextRow> table_rows = GroupRows(table);
+    const bool is_scan = !prose.empty() && std::max(prose_range.second, table_range.second) == 0;
+    if (is_scan
+            ? !DoSentencesSpanRows(GroupRows(prose), table_rows)
+            : prose_range.second >= table_range.first && table_range.second >= prose_range.first)
       continue;
     const ColumnStatistics statistics(prose);
-    const std::vector<TextRow> table_rows = GroupRows(table);
     const size_t labeled_count = std::ranges::count_if(table_rows, [](const TextRow& row) {
       return EndsWithValue(row) && !IsValue(SplitRow(row, 2)[0]);
     });
@@ -386,6 +411,7 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
       block_lines = {table.row_count > 0 ? TextLine{table.text} : FormatLine(rows[begin], bounds)};
       block_lines[0].has_ambiguous_cell = table.has_ambiguous_cell;
       block_lines[0].has_ambiguous_heading = table.has_ambiguous_heading;
+      block_lines[0].has_ambiguous_label = table.has_ambiguous_label;
       end = begin + std::max<size_t>(table.row_count, 1);
     }
     std::ranges::move(block_lines, std::back_inserter(lines));

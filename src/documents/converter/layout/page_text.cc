@@ -103,11 +103,12 @@ std::string FormatPages(std::vector<std::vector<PageContent>> pages, Document& d
     for (const std::string& line : running_lines[page_index].before_body)
       sequence.AddSideText(line);
     FormatTaggedTables(*main_contents[page_index]);
-    if (RaiseRowLabels(*main_contents[page_index]))
-      ambiguous_label_page_numbers.push_back(static_cast<int>(page_index) + 1);
+    const bool has_ambiguous_label = RaiseRowLabels(*main_contents[page_index]);
     const std::vector<TextLine> lines =
         OrderLines(std::move(main_contents[page_index]->words), open_table_columns);
     AddPageLines(sequence, lines);
+    if (has_ambiguous_label || std::ranges::any_of(lines, &TextLine::has_ambiguous_label))
+      ambiguous_label_page_numbers.push_back(static_cast<int>(page_index) + 1);
     for (const std::string& line : running_lines[page_index].after_body) sequence.AddSideText(line);
     if (std::ranges::any_of(lines, &TextLine::has_ambiguous_heading))
       unpaired_page_numbers.push_back(static_cast<int>(page_index) + 1);

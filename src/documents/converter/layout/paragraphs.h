@@ -18,6 +18,7 @@ struct TextLine {
   int page_break_count = 0;            // Before this line.
   bool has_ambiguous_cell = false;     // See merged_cells.h.
   bool has_ambiguous_heading = false;  // See table_columns.h.
+  bool has_ambiguous_label = false;    // See aligned_tables.h.
 };
 
 // `column` gives the margins.

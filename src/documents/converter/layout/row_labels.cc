@@ -202,7 +202,8 @@ struct LabeledRow {
   bool IsLabelDrawnFirst() const { return GetDrawRange(label).second < GetDrawRange(values).first; }
   // Accounts have subtotals without a label, in rows of their own.
   bool CanFollowSubtotal() const {
-    return !IsLabelDrawnFirst() &&
+    const auto phrase = SplitRow(values[0], 1).back();
+    return !IsLabelDrawnFirst() && (phrase.size() == 1 || IsValue(phrase)) &&
            (alignment == LabelAlignment::kBottom || IsBesideAmount(label, values));
   }
 };
@@ -347,6 +348,18 @@ std::vector<LabeledRow> PartitionCenteredRows(std::span<const SplitLine> lines, 
   return rows;
 }
 
+// Returns whether the values of `lines` are text with one center, as the lines of a title page are.
+bool HasCenteredText(std::span<const SplitLine> lines, double tolerance) {
+  std::vector<double> centers;
+  for (const SplitLine& line : lines) {
+    if (line.value_words.empty()) continue;
+    const TextRow values = GroupLines(line.value_words)[0];
+    if (IsValue(values)) return false;
+    centers.push_back(GetBounds(values).GetCenterX());
+  }
+  return std::ranges::max(centers) - std::ranges::min(centers) < tolerance;
+}
+
 // Adds the rows of a scan's tables without rules. A label that is alone on its line, and centered
 // between two values, shows such a table.
 void AddRowsByCentering(PageContent& content, std::vector<LabeledRow>& rows) {
@@ -387,7 +400,8 @@ void AddRowsByCentering(PageContent& content, std::vector<LabeledRow>& rows) {
     }
     std::vector<LabeledRow> table_rows = PartitionCenteredRows(table, kToleranceEm * font_size);
     // A single label can be a heading between centered lines.
-    if (table_rows.size() > 1) std::ranges::move(table_rows, std::back_inserter(rows));
+    if (table_rows.size() > 1 && !HasCenteredText(table, kToleranceEm * font_size))
+      std::ranges::move(table_rows, std::back_inserter(rows));
     index = end;
   }
 }

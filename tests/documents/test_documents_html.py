@@ -140,3 +140,21 @@ def test_xml_with_the_names_of_html_elements_stays_text():
 def test_long_merged_cell_is_not_multiplied():
     body = f"<table>{HEADINGS}<tr><td colspan=100>{'Keep in repair. ' * 2000}"
     assert convert(build_page("", body))["text"].count("repair") == 2000
+
+
+@pytest.mark.parametrize(
+    ("row", "expected"),
+    [
+        ("<tr><td>Roof<td bgcolor=gray><td>", "| Roof | [shaded] |  |"),
+        ("<tr><td>Roof<td>&nbsp;<td class=marked>&nbsp;", "| Roof |  | [shaded] |"),
+        ("<tr bgcolor=#cceeff><td>Roof<td bgcolor=#cceeff><td>", "| Roof |  |  |"),
+        ("<tr><td bgcolor=gray>Roof<td bgcolor=gray><td>", "| Roof |  |  |"),
+        ("<tr><td>Roof<td bgcolor=gray><td bgcolor=gray>", "| Roof |  |  |"),
+        ("<tr><td>Roof<td bgcolor=black width=1><td>", "| Roof |  |  |"),
+        ("<tr><td>Roof<td bgcolor=#fafafa><td bgcolor=white>", "| Roof |  |  |"),
+    ],
+)
+def test_html_cell_that_only_its_fill_marks_is_shaded(row, expected):
+    table = f"<table><tr><td>Part<td>Landlord<td>Tenant{row}</table>"
+    text = convert(build_page(".marked {background: #808080}", table))["text"]
+    assert text.splitlines()[-1].replace("\xa0", "") == expected

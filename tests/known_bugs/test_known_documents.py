@@ -6,8 +6,6 @@ from document_support import (
     build_paragraph,
     convert,
     draw_pdf,
-    encode_image,
-    scan_first_page,
 )
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
@@ -19,14 +17,14 @@ from documents.test_documents_pdf_layout import (
     draw_tick_between_lines,
     export_watermarks,
 )
-from documents.test_documents_pdf_rows import convert_cells
+from documents.test_documents_pdf_rows import convert_cells, scan_cells
 from documents.test_documents_pdf_scans import (
     draw_clauses_and_word,
     draw_scribble,
     read_searchable_scan,
     scan_clauses_and_word,
 )
-from documents.test_documents_shapes import WHITE_BOX, build_anchor, build_rtf_with_box
+from documents.test_documents_shapes import WHITE_BOX, build_anchor
 from known_issues import check_known_issue, mark_known_issue
 
 
@@ -122,20 +120,6 @@ def test_pdf_watermark_in_lower_case_is_read(tmp_path):
     check_known_issue("Do not copy" in document["text"], document["text"])
 
 
-@mark_known_issue("in a scan, prose beside a table has the form of a column of remarks")
-def test_scanned_prose_beside_a_table_is_not_interleaved():
-    lines = ["The tenant pays the charges on", "the right by the first day of", "each month."]
-
-    def paint(canvas):
-        draw_lines(canvas, lines)
-        draw_lines(canvas, ["Rent", "Heat", "Water"], x=330)
-        draw_lines(canvas, ["$900", "$80", "$20"], x=430)
-
-    text = convert(encode_image(scan_first_page(draw_pdf(paint)), "PNG"))["text"]
-    assert "| Heat | $80 |" in text
-    check_known_issue(" ".join(lines) in " ".join(text.split()), text)
-
-
 @mark_known_issue("covered text is found only under a shape that LibreOffice draws")
 def test_docx_text_under_a_box_that_libreoffice_omits_is_omitted():
     body = build_paragraph(f"<w:r>{build_anchor(WHITE_BOX)}</w:r>", "$95,000")
@@ -174,12 +158,6 @@ def test_pdf_name_with_a_drop_cap_is_joined():
     check_known_issue(text.startswith("Clark"), text)
 
 
-@mark_known_issue("with the author's font, the box can be over the empty paragraphs")
-def test_covered_text_with_a_missing_font_before_empty_paragraphs_is_omitted():
-    text = convert(build_rtf_with_box("Missing Font", "page", 2000, 6, False))["text"]
-    check_known_issue(text.count("$4,100") < 12, text)
-
-
 @mark_known_issue("a label of two capitalized lines has the drawing of two rows below a heading")
 def test_text_above_a_label_of_two_lines_in_a_pdf_follows_it():
     cells = [(72, 700, ["Term"]), (170, 700, ["24 months"]), (72, 666, ["Notice", "Address"])]
@@ -211,12 +189,6 @@ def test_text_of_five_percent_opacity_is_read():
     check_known_issue("VOID" in document["text"], document["warnings"])
 
 
-@mark_known_issue("only the readers of PDF and Word files mark a cell by its fill")
-def test_html_cell_that_only_its_fill_marks_is_shaded():
-    text = convert(build_page("", "<table><tr><td>Roof<td bgcolor=gray><td></table>"))["text"]
-    check_known_issue("[shaded]" in text, text)
-
-
 @mark_known_issue("a label below a heading has the drawing of one at the bottom of its row")
 def test_single_label_of_a_pdf_stays_below_its_column_heading():
     def paint(canvas):
@@ -226,3 +198,11 @@ def test_single_label_of_a_pdf_stays_below_its_column_heading():
 
     text = convert(draw_pdf(paint))["text"]
     check_known_issue(text.index("Per month") < text.index("Rent"), text)
+
+
+@mark_known_issue("a label at the bottom of its row has the pixels of one below a subtotal")
+def test_amount_above_its_label_in_a_scan_follows_it():
+    cells = [(72, 700, ["Rent", "", "Heat"]), (250, 700, ["$900", "$80", "$20"])]
+    document = scan_cells(cells)
+    assert "without a label" in str(document["warnings"])
+    check_known_issue(document["text"].index("Heat") < document["text"].index("$80"), document)

@@ -1,6 +1,7 @@
 #include "documents/converter/merged_cells.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <ranges>
 #include <regex>
 #include <string_view>
@@ -45,6 +46,26 @@ std::string MergedCellText::TakeCopy(size_t row_index) {
   row_bytes_ += text_.size();
   total_bytes_ += text_.size();
   return text_;
+}
+
+bool MergedCellText::IsBlank() const {
+  return boost::erase_all_copy(text_, "\u00A0").find_first_not_of(" \t\n\f") == std::string::npos;
+}
+
+void ShadedCellFinder::AddCell(std::shared_ptr<MergedCellText> cell,
+                               const std::optional<std::string>& fill) {
+  if (fill != label_fill_) label_fill_.reset();
+  if (!has_label_) {
+    has_label_ = !cell->IsBlank();
+    label_fill_ = fill;
+  } else if (!label_fill_ && cell->IsBlank()) {
+    has_blank_cell_ |= !fill;
+    if (fill) shaded_cells_.push_back(std::move(cell));
+  }
+}
+
+void ShadedCellFinder::MarkCells() const {
+  if (has_blank_cell_) std::ranges::for_each(shaded_cells_, &MergedCellText::MarkShaded);
 }
 
 bool HasAmbiguousEmptyCell(const TableCells& table) {

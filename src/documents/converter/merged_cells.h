@@ -3,6 +3,8 @@
 // Only borders show the extent of a merged cell. Without them, it reads as one cell with its text
 // and further empty ones.
 
+#include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,7 +28,7 @@ class MergedCellText {
  public:
   explicit MergedCellText(std::string text = {}) : text_(std::move(text)) {}
 
-  bool IsBlank() const { return text_.find_first_not_of(" \t\n\f") == std::string::npos; }
+  bool IsBlank() const;
   void MarkShaded() { text_ = kShadedCellText; }
 
   // Counts grid positions that the cell spans. All calls precede TakeCopy.
@@ -41,6 +43,24 @@ class MergedCellText {
   size_t position_count_ = 0;
   size_t last_row_index_ = 0;
   size_t row_bytes_ = 0, total_bytes_ = 0;  // Of the copies so far.
+};
+
+// Finds the empty cells of a table that only their fill marks, as in a schedule. A fill that
+// continues that of the row's label, or that all empty cells have, is a style.
+class ShadedCellFinder {
+ public:
+  void StartRow() { has_label_ = false; }
+
+  // `fill` identifies the color of `cell`, and has no value if that is not shaded.
+  void AddCell(std::shared_ptr<MergedCellText> cell, const std::optional<std::string>& fill);
+
+  // Marks the cells that were found. Call it after all calls of AddCell.
+  void MarkCells() const;
+
+ private:
+  std::vector<std::shared_ptr<MergedCellText>> shaded_cells_;
+  std::optional<std::string> label_fill_;  // No value once a later cell of the row has another.
+  bool has_label_ = false, has_blank_cell_ = false;
 };
 
 // Returns whether `table`, which has no borders, has an empty cell that can be part of a merged

@@ -49,18 +49,14 @@ std::string FormatDocxTable(pugi::xml_node table,
   std::vector<std::shared_ptr<MergedCellText>> previous_cells;
   // With the count of the page breaks before each row.
   std::vector<std::pair<std::vector<std::shared_ptr<MergedCellText>>, size_t>> rows;
-  // A schedule marks cells by a fill alone. A fill that continues that of the row's label, or that
-  // all empty cells have, is a style.
-  std::vector<std::shared_ptr<MergedCellText>> shaded_cells;
-  bool has_blank_cell = false;
+  ShadedCellFinder shaded_cells;
   for (const pugi::xml_node row : FindOutermostElements(table, "tr")) {
     const pugi::xml_node row_properties = row.child("trPr");
     std::vector<std::shared_ptr<MergedCellText>> cells(
         std::clamp(GetChildValue(row_properties, "gridBefore").as_int(), 0, kMaxColumnCount),
         std::make_shared<MergedCellText>());
     size_t page_break_count = 0;  // Each cell records the breaks of its row.
-    bool has_label = false;
-    std::string_view label_fill;  // Empty once a cell after the row's first text has another.
+    shaded_cells.StartRow();
     for (const pugi::xml_node cell : FindOutermostElements(row, "tc")) {
       const pugi::xml_node properties = cell.child("tcPr");
       const auto continues_merge = [&](const char* name) {
@@ -81,16 +77,10 @@ std::string FormatDocxTable(pugi::xml_node table,
         const bool is_deleted = row_properties.child("del") || properties.child("cellDel");
         if (is_deleted) cell_text = MarkText(Mark::kDeleted, JoinLines(cell_text));
         content = std::make_shared<MergedCellText>(std::move(cell_text));
-        const bool is_shaded = IsShadingVisible(properties.child("shd"));
-        const std::string_view fill = properties.child("shd").attribute("fill").value();
-        if (!is_shaded || fill != label_fill) label_fill = {};
-        if (!has_label) {
-          has_label = !content->IsBlank();
-          if (is_shaded) label_fill = fill;
-        } else if (label_fill.empty() && !is_deleted && content->IsBlank()) {
-          has_blank_cell |= !is_shaded;
-          if (is_shaded) shaded_cells.push_back(content);
-        }
+        std::optional<std::string> fill;
+        if (IsShadingVisible(properties.child("shd")))
+          fill = properties.child("shd").attribute("fill").value();
+        if (!is_deleted) shaded_cells.AddCell(content, fill);
       }
       cells.insert(cells.end(),
                    std::clamp(GetChildValue(properties, "gridSpan").as_int(), 1, kMaxColumnCount),
@@ -100,7 +90,7 @@ std::string FormatDocxTable(pugi::xml_node table,
     rows.emplace_back(cells, page_break_count);
     previous_cells = std::move(cells);
   }
-  if (has_blank_cell) std::ranges::for_each(shaded_cells, &MergedCellText::MarkShaded);
+  shaded_cells.MarkCells();
   std::string text;
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const auto& [cells, page_break_count] = rows[row_index];

@@ -1,6 +1,7 @@
 #include "documents/converter/html/html_table.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 
 #include "documents/converter/markup.h"
@@ -33,6 +34,16 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
                             std::ranges::any_of(rows, [&](const HtmlRow& row) {
                               return has_columns(row) && !row.has_nested_table;
                             });
+  std::map<const HtmlCell*, std::shared_ptr<MergedCellText>> texts_by_cell;
+  ShadedCellFinder shaded_cells;
+  for (const HtmlRow& row : rows) {
+    shaded_cells.StartRow();
+    for (const HtmlCell& cell : row.cells) {
+      texts_by_cell[&cell] = std::make_shared<MergedCellText>(cell.text);
+      if (!cell.is_spacer) shaded_cells.AddCell(texts_by_cell[&cell], cell.fill);
+    }
+  }
+  shaded_cells.MarkCells();
   std::string text;
   std::vector<Column> columns;
   for (const HtmlRow& row : rows) {
@@ -51,9 +62,9 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
       while (index < columns.size() && columns[index].remaining_row_count > 0) ++index;
       const size_t end = index + std::clamp(cell.column_span, 1, kMaxColumnSpan);
       columns.resize(std::max(columns.size(), end));
-      const Column column{
-          std::make_shared<MergedCellText>(cell.text),
-          cell.row_span == 0 ? static_cast<int>(rows.size()) : std::max(cell.row_span, 1)};
+      const Column column{texts_by_cell.at(&cell), cell.row_span == 0
+                                                       ? static_cast<int>(rows.size())
+                                                       : std::max(cell.row_span, 1)};
       column.text->AddPositions((end - index) * column.remaining_row_count);
       while (index < end) columns[index++] = column;
     }

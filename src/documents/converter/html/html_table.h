@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -9,7 +10,9 @@ namespace seqsplit {
 struct HtmlCell {
   std::string text;
   int column_span = 1;
-  int row_span = 1;  // 0 extends to the end of the row group.
+  int row_span = 1;                 // 0 extends to the end of the row group.
+  std::optional<std::string> fill;  // See ShadedCellFinder.
+  bool is_spacer = false;           // It is too narrow for a value.
 };
 
 struct HtmlRow {

@@ -1,5 +1,7 @@
 // Reads HTML with Gumbo. The styles that the file contains apply; scripts do not run.
 
+#include <cmath>
+#include <regex>
 #include <set>
 #include <utility>
 
@@ -98,6 +100,25 @@ struct PageAnalysis {
   bool has_overlay = false;   // The same, but only for text that can have a stacking context.
   ColorMarks color_marks;
 };
+
+// Returns no value for white, a tint of it, or an image.
+std::optional<std::string> GetCellFill(const HtmlStyle& style) {
+  constexpr size_t kMaxColorBytes = 16;
+  static const std::regex kUnshaded("|#(f.){3}|whitesmoke|snow|ivory|inherit|unset");
+  if (!style.is_visible ||
+      std::regex_match(style.background_color.substr(0, kMaxColorBytes), kUnshaded))
+    return std::nullopt;
+  return style.background_color;
+}
+
+bool IsSpacerCell(const GumboNode& cell, const HtmlStyle& style) {
+  constexpr double kMaxSpacerWidth = 8, kMaxSpacerPercentage = 2;
+  std::string width(style.GetValue("width"));
+  if (width.empty()) width = GetAttribute(cell, "width");
+  const bool is_percentage = width.ends_with('%');
+  return ParseCssLength(width, style.font_pixels, 100).value_or(HUGE_VAL) <=
+         (is_percentage ? kMaxSpacerPercentage : kMaxSpacerWidth);
+}
 
 class HtmlTextExtractor {
  public:
@@ -509,7 +530,8 @@ class HtmlTextExtractor {
       if (!IsElement(cell)) continue;
       VisitElement(*cell, "", row_style, [&](const HtmlStyle& style) {
         row.cells.push_back({ExtractContent(*cell, style), GetIntegerAttribute(*cell, "colspan", 1),
-                             GetIntegerAttribute(*cell, "rowspan", 1)});
+                             GetIntegerAttribute(*cell, "rowspan", 1), GetCellFill(style),
+                             IsSpacerCell(*cell, style)});
       });
     }
     row.has_nested_table = table_count_ > initial_table_count;

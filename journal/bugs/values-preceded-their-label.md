@@ -45,7 +45,7 @@ A single label on the last value's baseline moves only after another row, or nex
 
 **A warning for the rest.** A scan's table gets one if a line without a label is as near to the label below it as to the line above. Text above a label at the bottom of a ruled row no longer counts as a subtotal.
 
-**Failed attempt.** Rows were delimited by a wider line pitch, for labels of any alignment. Of 488 scanned tables, 14 became right and 7 wrong, and another title page became a table: OCR's baselines vary by as much as a row's padding. It was undone.
+**Failed attempt.** Rows were delimited by a wider line pitch, for labels of any alignment. Of 488 scanned tables, only 5 more became right. A table with labels at the top became wrong, as did two with remarks, and another title page became a table: OCR's baselines vary by as much as a row's padding. It was undone.
 
 **Cost.** A scan with subtotals, or with values of several lines and no padding, gets the warning although it is read right.
 

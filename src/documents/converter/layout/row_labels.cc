@@ -354,7 +354,7 @@ bool HasCenteredText(std::span<const SplitLine> lines, double tolerance) {
   for (const SplitLine& line : lines) {
     if (line.value_words.empty()) continue;
     const TextRow values = GroupLines(line.value_words)[0];
-    if (IsValue(values)) return false;
+    if (IsValue(values) || SplitRow(values, 1).size() > 1) return false;
     centers.push_back(GetBounds(values).GetCenterX());
   }
   return std::ranges::max(centers) - std::ranges::min(centers) < tolerance;

@@ -148,3 +148,29 @@ def test_substitute_font_moves_no_text_under_a_box_beside_it(line, expected):
     header = rb"{\rtf1{\fonttbl{\f0 Missing Font;}}\f0\tx3800 "
     rtf = header + rb"{\shp{\*\shpinst" + box + b"}}" + line.encode() + rb"\par}"
     assert convert(rtf)["text"].strip() == expected
+
+
+def build_text_box(text, top_points):
+    style = f"position:absolute;margin-left:100pt;margin-top:{top_points}pt"
+    content = f"<textbox><w:txbxContent>{build_paragraph(text)}</w:txbxContent></textbox>"
+    return f'<w:r><w:pict><shape filled="f" style="{style}">{content}</shape></w:pict></w:r>'
+
+
+def convert_form(*boxes):
+    return convert(build_docx(build_paragraph("Rent:", *boxes) + build_paragraph("Deposit:")))
+
+
+@pytest.mark.parametrize(("tops", "has_warning"), [([0], False), ([14], True), ([14, 0], True)])
+def test_text_box_that_can_belong_to_another_label_gives_a_warning(tops, has_warning):
+    document = convert_form(*(build_text_box("$900", top) for top in tops))
+    assert ("Text boxes" in str(document["warnings"])) == has_warning
+
+
+def convert_clause_with_line(top_points):
+    line = f'<w:r><w:pict><line from="0,{top_points}pt" to="180pt,{top_points}pt"/></w:pict></w:r>'
+    return convert(build_docx(build_paragraph("The Tenant may sublet.", line)))
+
+
+@pytest.mark.parametrize(("top_points", "has_warning"), [(0, False), (6, True), (13, False)])
+def test_line_through_a_paragraph_gives_a_warning(top_points, has_warning):
+    assert bool(convert_clause_with_line(top_points)["warnings"]) == has_warning

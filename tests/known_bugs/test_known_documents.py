@@ -1,5 +1,7 @@
 """The README's known issues that give the model a wrong text."""
 
+import json
+
 import pytest
 from document_support import (
     build_docx,
@@ -7,6 +9,7 @@ from document_support import (
     convert,
     draw_pdf,
 )
+from documents.test_documents_cell_lines import build_docx_row
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
@@ -24,8 +27,15 @@ from documents.test_documents_pdf_scans import (
     read_searchable_scan,
     scan_clauses_and_word,
 )
-from documents.test_documents_shapes import WHITE_BOX, build_anchor
+from documents.test_documents_shapes import (
+    WHITE_BOX,
+    build_anchor,
+    build_text_box,
+    convert_clause_with_line,
+    convert_form,
+)
 from known_issues import check_known_issue, mark_known_issue
+from local_cluster import run_seqsplit
 
 
 @mark_known_issue("a color does not show whether it marks a deletion or an insertion")
@@ -206,3 +216,45 @@ def test_amount_above_its_label_in_a_scan_follows_it():
     document = scan_cells(cells)
     assert "without a label" in str(document["warnings"])
     check_known_issue(document["text"].index("Heat") < document["text"].index("$80"), document)
+
+
+@mark_known_issue("a Word file has no coordinates of its text")
+def test_value_in_a_text_box_follows_the_label_beside_it():
+    text = convert_form(build_text_box("$900", 14), build_text_box("$500", 0))["text"]
+    check_known_issue(text.split() == ["Rent:", "$500", "Deposit:", "$900"], text)
+
+
+@mark_known_issue("a Word file has no coordinates of its text")
+def test_word_text_under_a_drawn_line_is_deleted():
+    text = convert_clause_with_line(6)["text"]
+    check_known_issue("[deleted:" in text, text)
+
+
+@mark_known_issue("the lines of a cell can also be one address or sentence")
+def test_lines_of_text_in_two_cells_stay_paired():
+    text = convert(build_docx_row([["Roof", "Doors"], ["Landlord", "Tenant"]]))["text"]
+    check_known_issue(text.index("Landlord") < text.index("Doors"), text)
+
+
+@mark_known_issue("a tab is written without its stop")
+def test_tab_that_skips_a_column_differs_from_one_that_does_not():
+    def build_line(texts, positions):
+        stops = "".join(f'<w:tab w:val="left" w:pos="{position}"/>' for position in positions)
+        runs = [run for text in texts for run in ("<w:r><w:tab/></w:r>", text)]
+        return build_paragraph(*runs[1:], properties=f"<w:tabs>{stops}</w:tabs>")
+
+    heading = build_line(["Part", "Landlord", "Tenant"], [3000, 6000])
+    texts = [
+        convert(build_docx(heading + build_line(["Doors", "X"], [position])))["text"]
+        for position in (3000, 6000)
+    ]
+    check_known_issue(texts[0] != texts[1], texts)
+
+
+@mark_known_issue("compare ignores indentation")
+def test_bullet_that_changes_its_level_is_a_change(tmp_path):
+    paths = [tmp_path / "old.html", tmp_path / "new.html"]
+    for path, items in zip(paths, ["</ul><li>Parking", "<li>Parking</ul>"], strict=True):
+        path.write_text(f"<html><ul><li>For a fee:<ul><li>Cleaning{items}</ul></html>")
+    report = json.loads(run_seqsplit("compare", *paths, "--json").stdout)
+    check_known_issue(report["changes"], report)

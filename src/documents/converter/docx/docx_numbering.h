@@ -22,6 +22,9 @@ class DocxNumbering {
   // or an empty string.
   std::string NumberParagraph(pugi::xml_node properties);
 
+  // Returns the level of the last paragraph that NumberParagraph counted.
+  int GetLastLevelIndex() const { return last_paragraph_level_.second; }
+
   // Counts the field at `element` if `instruction` is LISTNUM, AUTONUM, AUTONUMLGL or AUTONUMOUT,
   // and returns its number. Returns an empty string for another field.
   std::string NumberField(const std::string& instruction, pugi::xml_node element);

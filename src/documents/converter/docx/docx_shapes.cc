@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "documents/converter/docx/docx_package.h"
 
@@ -55,6 +56,26 @@ size_t CountTextBytes(pugi::xml_node paragraph) {
   return byte_count;
 }
 
+// Returns the top of a DrawingML or VML shape in points, unless it does not depend on its
+// paragraph.
+std::optional<double> GetTopPoints(pugi::xml_node shape) {
+  if (std::string_view(shape.name()) == "anchor") {
+    const std::optional<int64_t> offset_emu = GetOffsetFromParagraph(shape);
+    if (!offset_emu) return std::nullopt;
+    return static_cast<double>(*offset_emu) / kEmuPerPoint;
+  }
+  const std::string_view style = shape.attribute("style").value();
+  if (style.contains("vertical-relative:page") || style.contains("vertical-relative:margin"))
+    return std::nullopt;
+  const auto parse_number_after = [](std::string_view text, std::string_view prefix) {
+    const size_t offset = text.find(prefix);
+    return offset == std::string_view::npos ? 0
+                                            : std::strtod(&text[offset] + prefix.size(), nullptr);
+  };
+  return parse_number_after(style, "margin-top:") +
+         parse_number_after(shape.attribute("from").value(), ",");
+}
+
 }  // namespace
 
 std::vector<ShapePlacement> ListShapePlacements(pugi::xml_node body) {
@@ -64,9 +85,7 @@ std::vector<ShapePlacement> ListShapePlacements(pugi::xml_node body) {
     if (!extent) continue;
     placements.push_back({extent.attribute("cx").as_double() / kEmuPerPoint,
                           extent.attribute("cy").as_double() / kEmuPerPoint,
-                          GetOffsetFromParagraph(match.node()).transform([](int64_t offset_emu) {
-                            return static_cast<double>(offset_emu) / kEmuPerPoint;
-                          })});
+                          GetTopPoints(match.node())});
   }
   return placements;
 }
@@ -95,6 +114,39 @@ std::vector<pugi::xml_node> DocxLineIndex::ListParagraphsNearShape(pugi::xml_nod
   for (auto entry = paragraphs_by_line_.lower_bound(line_index + first); entry != end; ++entry)
     paragraphs.push_back(entry->second);
   return paragraphs;
+}
+
+bool CanLineCrossText(pugi::xml_node body) {
+  constexpr double kMinTopPoints = 3, kMaxTopPoints = 9.5;  // A lower line is an underline.
+  constexpr char kLines[] =
+      ".//anchor[extent/@cy < 25400 and extent/@cx > 127000][.//wsp] | "
+      ".//pict[not(ancestor::Fallback)]/line[substring-after(@from, ',') = substring-after(@to, "
+      "',')]";
+  return std::ranges::any_of(body.select_nodes(kLines), [&](const pugi::xpath_node& line) {
+    const double top = GetTopPoints(line.node()).value_or(0);
+    const pugi::xml_node paragraph = FindAncestor(line.node(), "p");
+    // A line after a label is the blank of a form.
+    return top > kMinTopPoints && top < kMaxTopPoints &&
+           paragraph.select_node(
+               "r/t[string-length(normalize-space()) > 1][not(contains(., ':'))]");
+  });
+}
+
+bool CanTextBoxesBeMisordered(pugi::xml_node body) {
+  constexpr double kLineHeightPoints = 12;
+  constexpr char kTextBoxes[] =
+      ".//anchor[.//txbxContent//t] | "
+      ".//pict[not(ancestor::Fallback)]/*[contains(@style, "
+      "'position:absolute')][.//txbxContent//t]";
+  std::set<pugi::xml_node> paragraphs;
+  return std::ranges::any_of(body.select_nodes(kTextBoxes), [&](const pugi::xpath_node& box) {
+    const pugi::xml_node paragraph = FindAncestor(box.node(), "p");
+    const size_t byte_count = CountTextBytes(paragraph);
+    const size_t max_line_count = 1 + 2 * byte_count / kMaxLineBytes;
+    const double height = kLineHeightPoints * static_cast<double>(max_line_count);
+    return !paragraphs.insert(paragraph).second ||
+           (byte_count > 0 && GetTopPoints(box.node()).value_or(0) > height);
+  });
 }
 
 bool CanShapeCoverText(pugi::xml_node body) {

@@ -26,6 +26,13 @@ class DocxLineIndex {
 // Returns whether an opaque shape or a picture in front of the text of `body` can overlap it.
 bool CanShapeCoverText(pugi::xml_node body);
 
+// Returns whether a horizontal line is within the first line of the text that it is anchored in.
+bool CanLineCrossText(pugi::xml_node body);
+
+// Returns whether a paragraph of `body` anchors several floating text boxes, or one that starts
+// below its own text.
+bool CanTextBoxesBeMisordered(pugi::xml_node body);
+
 // In points.
 struct ShapePlacement {
   double width, height;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "documents/converter/cell_lines.h"
 #include "documents/converter/docx/docx_contrast.h"
 #include "documents/converter/docx/docx_package.h"
 #include "documents/converter/markup.h"
@@ -37,7 +38,7 @@ std::string FormatRowWithPageBreaks(std::vector<std::string> cell_texts, size_t 
   }
   for (std::string& text : cell_texts)
     if (&text != longest_cell) std::erase(text, kPageBreakPlaceholder);
-  std::string row = FormatTableRow(cell_texts);
+  std::string row = FormatRowWithLines(cell_texts);
   std::ranges::replace(row, kPageBreakPlaceholder, kPageBreak);
   return std::string(page_break_count - inner_break_count, kPageBreak) + row;
 }

@@ -258,6 +258,7 @@ class DocxTextExtractor {
                              properties.child("rPr").child("moveFrom");
       const bool is_unnumbered = is_merged || (merged_text.empty() && IsBareSectionBreak(child));
       std::string label = is_unnumbered ? "" : numbering_.NumberParagraph(properties);
+      const std::string indentation(label == "•" ? 2 * numbering_.GetLastLevelIndex() : 0, ' ');
       auto [content, floating_text, stored_label] = ExtractParagraph(child);
       if (is_merged) {
         if (child.select_node(".//t[not(ancestor::del or ancestor::moveFrom)]") ||
@@ -277,7 +278,7 @@ class DocxTextExtractor {
       if (!label.empty() && !is_hidden) {
         const bool is_struck = IsStruck(properties) && HasMark(Mark::kDeleted, content);
         content.insert(content.starts_with(kPageBreak) ? 1 : 0,
-                       (is_struck ? MarkText(Mark::kDeleted, label) : label) + " ");
+                       indentation + (is_struck ? MarkText(Mark::kDeleted, label) : label) + " ");
       }
       text += content + floating_text + (is_hidden && floating_text.empty() ? "" : "\n");
       if (properties.child("sectPr") && ++section_index_ < sections_.size()) {
@@ -548,6 +549,15 @@ Document ExtractDocxPackageText(const DocxPackage& package, LostBackground lost_
   Document document = extractor.ExtractDocument();
   if (ColorMarks marks = extractor.FindColorMarks(); !marks.empty())
     document = DocxTextExtractor(package, lost_background, std::move(marks)).ExtractDocument();
+  if (CanLineCrossText(body)) {
+    AddWarning(document,
+               "A drawn line may cross out text, which is read as current. Save the file as PDF.");
+  }
+  if (CanTextBoxesBeMisordered(body)) {
+    AddWarning(document,
+               "Text boxes are read where they are anchored, so a value may follow another label "
+               "than on the page. Save the file as PDF.");
+  }
   if (can_cover_text) {
     AddWarning(
         document,

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "documents/converter/markup.h"
+#include "documents/converter/cell_lines.h"
 #include "documents/converter/merged_cells.h"
 
 namespace seqsplit {
@@ -16,6 +16,17 @@ bool IsPageLayout(const HtmlRow& row) {
   return row.has_nested_table && std::ranges::any_of(row.cells, [](const HtmlCell& cell) {
            return cell.text.size() > kMaxDataCellBytes;
          });
+}
+
+std::string RemoveEmptyCellLines(std::string_view text) {
+  std::string result;
+  for (const char code : text) {
+    result += code;
+    if (result.ends_with(kEmptyCellLine) &&
+        (result.size() == 2 || result.end()[-3] == '\n' || result.end()[-3] == ' '))
+      result.resize(result.size() - 2);
+  }
+  return result;
 }
 
 }  // namespace
@@ -39,7 +50,8 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
   for (const HtmlRow& row : rows) {
     shaded_cells.StartRow();
     for (const HtmlCell& cell : row.cells) {
-      texts_by_cell[&cell] = std::make_shared<MergedCellText>(cell.text);
+      texts_by_cell[&cell] = std::make_shared<MergedCellText>(
+          cell.text.substr(std::min(cell.text.find_first_not_of(" \n"), cell.text.size())));
       if (!cell.is_spacer) shaded_cells.AddCell(texts_by_cell[&cell], cell.fill);
     }
   }
@@ -54,7 +66,7 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
     const bool is_single_cell = row.cells.size() <= 1 && !has_spanning_cell;
     if (row.is_caption || !has_data_row || (IsPageLayout(row) && !has_spanning_cell) ||
         (is_single_cell && (columns.empty() || row.has_nested_table))) {
-      for (const HtmlCell& cell : row.cells) text += cell.text + "\n";
+      for (const HtmlCell& cell : row.cells) text += RemoveEmptyCellLines(cell.text) + "\n";
       continue;
     }
     size_t index = 0;
@@ -73,7 +85,7 @@ std::string FormatHtmlTable(std::span<const HtmlRow> rows) {
       cells.push_back(column.text ? column.text->TakeCopy(&row - rows.data()) : "");
       if (--column.remaining_row_count <= 0 || row.ends_group) column = {};
     }
-    text += FormatTableRow(cells);
+    text += FormatRowWithLines(cells);
   }
   return text;
 }

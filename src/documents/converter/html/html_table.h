@@ -7,6 +7,9 @@
 
 namespace seqsplit {
 
+// An empty line of a cell, which the collapsing of white space keeps.
+inline constexpr char kEmptyCellLine[] = "\t\n";
+
 struct HtmlCell {
   std::string text;
   int column_span = 1;

@@ -58,6 +58,18 @@ void AppendText(std::string& text, std::string_view suffix, const HtmlStyle& sty
   text += suffix;
 }
 
+// Indents each line of a list item's `text`, but the first, that starts with a bullet.
+std::string IndentBullets(std::string_view text) {
+  std::string result;
+  for (size_t index = 0; index < text.size(); ++index) {
+    result += text[index];
+    if (text[index] != '\n') continue;
+    const size_t offset = std::min(text.find_first_not_of(' ', index + 1), text.size());
+    if (text.substr(offset).starts_with("• ")) result += "  ";
+  }
+  return result;
+}
+
 // A contract indents its clauses with blockquote too, but without these attributes.
 bool IsQuotedMail(const GumboNode& element) {
   return element.v.element.tag == GUMBO_TAG_BLOCKQUOTE &&
@@ -338,7 +350,7 @@ class HtmlTextExtractor {
     std::string text = ExtractContent(element, style);
     if (IsQuotedMail(element)) text = FormatQuotedLines(text);
     if (!TrimWhiteSpace(marker).empty())
-      text = marker + " " + text.erase(0, text.find_first_not_of(" \n"));
+      text = marker + " " + IndentBullets(text.erase(0, text.find_first_not_of(" \n")));
     return FormatBox(std::move(text), style, parent, previous_font_pixels);
   }
 
@@ -460,6 +472,9 @@ class HtmlTextExtractor {
         VisitElement(*child, "", style, [&](const HtmlStyle& child_style) {
           const size_t initial_positioned_count = positioned_count_;
           child_text = ExtractElement(*child, child_style, style);
+          if (child->v.element.tag == GUMBO_TAG_BR && element.v.element.tag == GUMBO_TAG_TD &&
+              (text.ends_with('\n') || TrimWhiteSpace(text).empty()))
+            child_text = kEmptyCellLine;
           table.AddCell(child_text, child_style);
           if (child_style.IsOutOfFlow())
             boxes.AddBox(std::exchange(child_text, {}), child_style,

@@ -1,0 +1,64 @@
+"""The lines of a table's cell, and the levels of a list, keep their meaning."""
+
+import pytest
+from document_support import build_docx, build_paragraph, convert
+
+from documents.test_documents_docx import build_level, build_list_properties
+
+ITEMS = ["Rent", "Cleaning", "Parking"]
+
+
+def build_docx_row(cells):
+    row = "".join(f"<w:tc>{''.join(map(build_paragraph, lines))}</w:tc>" for lines in cells)
+    return build_docx(f"<w:tbl><w:tr>{row}</w:tr></w:tbl>")
+
+
+def build_html_row(cells):
+    row = "".join(f"<td>{'<br>'.join(lines)}<br>" for lines in cells)
+    return f"<html><table><tr>{row}</table></html>".encode()
+
+
+def build_html_row_of_paragraphs(cells):
+    row = "".join(
+        "<td>\n" + "".join(f"<p>{line or '&nbsp;'}</p>\n" for line in lines) for lines in cells
+    )
+    return f"<html><table><tr>{row}</table></html>".encode()
+
+
+@pytest.mark.parametrize(
+    "build_row", [build_docx_row, build_html_row, build_html_row_of_paragraphs]
+)
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        ([ITEMS, ["$500", "", "$70"]], "| Rent | $500 |\n| Cleaning |  |\n| Parking | $70 |"),
+        ([ITEMS, ["$500", "$70", ""]], "| Rent | $500 |\n| Cleaning | $70 |\n| Parking |  |"),
+        ([ITEMS, ["", "$500", "$70"]], "| Rent |  |\n| Cleaning | $500 |\n| Parking | $70 |"),
+        ([ITEMS, ["$500", "$70"]], "| Rent Cleaning Parking | $500 $70 |"),
+        ([["Rent"], ["$500", "", "$70"]], "| Rent | $500; ; $70 |"),
+        ([["Desks"], ["12", "150"]], "| Desks | 12; 150 |"),
+        ([["Service", "charge"], ["$5", "$7"]], "| Service charge | $5 $7 |"),
+        (
+            [ITEMS, ["Jane Roe", "1 High Street", "90210"]],
+            "| Rent Cleaning Parking | Jane Roe 1 High Street 90210 |",
+        ),
+    ],
+)
+def test_amounts_in_the_lines_of_a_cell_stay_with_their_items(build_row, cells, expected):
+    assert convert(build_row(cells))["text"] == expected
+
+
+def test_nested_bullets_are_indented():
+    expected = "• Heating\n• For a fee:\n  • Cleaning\n    • Weekly\n• Parking"
+    levels = "".join(build_level(index, "bullet", "•") for index in range(3))
+    numbering = f'<w:abstractNum w:abstractNumId="1">{levels}</w:abstractNum>'
+    numbering += '<w:num w:numId="1"><w:abstractNumId w:val="1"/></w:num>'
+    body = "".join(
+        build_paragraph(
+            line.lstrip(" •"), properties=build_list_properties(1, line.index("•") // 2)
+        )
+        for line in expected.splitlines()
+    )
+    assert convert(build_docx(body, numbering=numbering))["text"] == expected
+    html = "<ul><li>Heating<li>For a fee:<ul><li>Cleaning<ul><li>Weekly</ul></ul><li>Parking</ul>"
+    assert convert(f"<html>{html}</html>".encode())["text"] == expected

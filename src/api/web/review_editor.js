@@ -2,6 +2,7 @@
 
 import { Attachments } from "./attachments.js";
 import { createButton, createElement, createNotice, getElement } from "./dom.js";
+import { formatQuantity } from "./format.js";
 import { getFilePath, listItems } from "./matter_api.js";
 import { storeChecklist, storeReview } from "./review_api.js";
 
@@ -26,7 +27,7 @@ export class ReviewEditor {
 
   /** `review` is absent for a new table, which starts with `fileIds`, or else all files. `onClose` receives the URL fragment of a stored one. */
   constructor({ client, runAction, review, matterId, fileIds = [], onClose }) {
-    Object.assign(this, { client, review, matterId, fileIds, onClose });
+    Object.assign(this, { client, review, matterId, ownerMatterId: review && matterId, fileIds, onClose });
     this.form = cloneTemplate("review-editor-template");
     this.find = (selector) => this.form.querySelector(selector);
     this.attachments = new Attachments(this.form, client, () => {});
@@ -55,10 +56,10 @@ export class ReviewEditor {
     const [matters] = await Promise.all([this.#readList("/v1/vector_stores"), this.#showChecklists(), this.#showDocuments()]);
     this.editableMatterIds = matters.filter(({ role }) => role === "edit").map(({ id }) => id);
     for (const { id, name, role } of matters) {
-      this.find(".review-matter").append(new Option(role === "edit" ? name : `${name} (the table stays private)`, id));
+      this.find(".review-matter").append(new Option(role === "edit" && (!this.review || this.ownerMatterId) ? name : `${name} (the table stays private)`, id));
       if (role === "edit") this.find(".checklist-matter").append(new Option(`Shared with ${name}`, id));
     }
-    Object.assign(this.find(".review-matter"), { value: this.matterId ?? "", disabled: Boolean(this.review) });
+    Object.assign(this.find(".review-matter"), { value: this.matterId ?? "", disabled: Boolean(this.ownerMatterId) });
     this.#initialInput = this.#serializeInput();
     content.replaceChildren(this.form);
   }
@@ -100,7 +101,7 @@ export class ReviewEditor {
     };
     const isChosen = (id) => !this.review && (this.fileIds.length === 0 || this.fileIds.includes(id));
     this.#documentChoices = [
-      ...rows.map(({ id, name }) => createChoice(name, { id }, true)),
+      ...rows.map(({ id, name }, index) => this.#documentChoices[index] ?? createChoice(name, { id }, true)),
       ...files
         .filter(({ id }) => !rows.some((row) => row.file_id === id))
         .sort((left, right) => getFilePath(left).localeCompare(getFilePath(right)))
@@ -180,6 +181,16 @@ export class ReviewEditor {
     await this.#showChecklists();
   }
 
+  // A column with another question, type or rule is a new one.
+  #countRemovedVerdicts(documents, columns) {
+    if (!this.review) return 0;
+    const formatColumn = ({ question, type, rule }) => JSON.stringify([question, type, rule ?? ""]);
+    const keptColumns = this.review.columns.filter((column) => columns.map(formatColumn).includes(formatColumn(column)));
+    const listCellIds = (rows, rowColumns) => new Set(rows.flatMap((row) => rowColumns.map(({ id }) => `${row.id}-${id}`)));
+    const [oldIds, keptIds] = [listCellIds(this.review.documents, this.review.columns), listCellIds(documents, keptColumns)];
+    return this.review.results.filter(({ verdict, cell_id: id }) => verdict && oldIds.has(id) && !keptIds.has(id)).length;
+  }
+
   async #storeTable() {
     const columns = this.#requireColumns();
     const attachedDocuments = await this.attachments.waitForDocuments(new AbortController().signal);
@@ -189,7 +200,10 @@ export class ReviewEditor {
     ];
     if (documents.length === 0) throw new Error("Choose a matter, or add files.");
     const name = this.find(".review-name").value.trim() || `Review of ${documents.length} document(s)`;
-    const matterId = this.editableMatterIds.find((id) => id === this.matterId);
+    const matterId = this.review ? this.ownerMatterId : this.editableMatterIds.find((id) => id === this.matterId);
+    const verdictCount = this.#countRemovedVerdicts(documents, columns);
+    const question = `This removes ${formatQuantity(verdictCount, "verdict")} of changed columns or removed rows. Save anyway?`;
+    if (verdictCount > 0 && !confirm(question)) return;
     const reference = { id: this.review?.id, matterId, revision: this.review?.revision };
     const hash = await storeReview(this.client, reference, { name, documents, columns }).catch((error) => {
       if (error.code !== "conflict") throw error;

@@ -1,6 +1,9 @@
 """The page keeps a stored file's encoding, and shows its path."""
 
+import os
+
 import pytest
+from document_support import build_docx, build_paragraph
 from library_support import LibraryUser
 from local_cluster import wait_until
 from sync_support import SyncedDirectory
@@ -72,3 +75,28 @@ def test_failed_upload_in_another_encoding_keeps_the_stored_file(cluster, page, 
     wait_until(lambda: page.get_texts(".file-name, .file-error") == ["a.txt"])
     [file] = user.request_json("GET", files_path)["data"]
     assert (file["status"], file["attributes"]) == ("completed", attributes)
+
+
+def test_upload_continues_while_it_delays_the_probes(cluster, page, tmp_path):
+    """The upload takes 3 s, and adds 1.5 s to each other request, as on a slow link."""
+    delay_script = """
+    const innerFetch = window.fetch;
+    window.uploadCount = 0;
+    window.fetch = async (url, options) => {
+      const isUpload = options?.body instanceof FormData;
+      uploadCount += isUpload;
+      const delayMs = isUpload ? 3000 : 1500;
+      if (uploadCount > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
+      if (isUpload && !options.signal.aborted) window.fetch = innerFetch;
+      return innerFetch(url, options);
+    };
+    """
+    (tmp_path / "a.docx").write_bytes(build_docx(build_paragraph("Rent"), image=os.urandom(2**20)))
+    user = LibraryUser(cluster, "Ana")
+    page.sign_in(f"{user.node.url}/#matter/{user.create_matter()}", user.api_key)
+    file_input = page.find(".upload-zone").find_element("css selector", "[multiple]")
+    page.browser.execute_script(delay_script)
+    file_input.send_keys(str(tmp_path / "a.docx"))
+    page.find(".uploads .close")
+    assert page.get_texts(".uploads [role=status]") == ["1 of 1 file saved"]
+    assert page.browser.execute_script("return uploadCount") == 1

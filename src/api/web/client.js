@@ -1,6 +1,6 @@
 // The HTTP API, with failover to the cluster's other nodes.
 
-import { SILENCE_TIMEOUT_MS, findRejectingNode, monitorNode, selectNode } from "./node_probes.js";
+import { fetchWithBody, findRejectingNode, getSilenceTimeoutMs, monitorNode, selectNode } from "./node_probes.js";
 
 const FAILOVER_CHECK_TIMEOUT_MS = 5000;
 const RETRY_DELAY_MS = 250; // Follows each failure but the first since the last event.
@@ -65,7 +65,7 @@ class Attempt {
   /** Returns the response, or throws an ApiError for a refusal. */
   async send(method, path, body, headers = {}) {
     const isJson = body !== undefined && !(body instanceof ArrayBuffer || body instanceof FormData);
-    const response = await fetch(this.nodeUrl + path, {
+    const response = await fetchWithBody(this.nodeUrl + path, {
       method,
       headers: { Authorization: `Bearer ${this.apiKey}`, ...headers },
       body: isJson ? JSON.stringify(body) : body,
@@ -87,7 +87,7 @@ class Attempt {
     this.stopMonitor();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let partialLine = ""; ; ) {
-      const silenceTimer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
+      const silenceTimer = setTimeout(() => this.close(), getSilenceTimeoutMs());
       const { value, done } = await reader.read().finally(() => clearTimeout(silenceTimer));
       if (done) throw new Error("The stream ended early.");
       const lines = (partialLine + value).split("\n");

@@ -182,3 +182,9 @@ def test_backtick_inside_a_word_or_number_is_visible(page, staff_key):
     answers = ["Tenant`s rent is 5`000 CHF", "1`000`000", "It`s `code`."]
     shown_texts = [text.strip() for text in render_answers(page, answers)]
     assert shown_texts == [*answers[:2], "It`s code."]
+
+
+def test_copy_keeps_the_line_break_of_a_cell(page, staff_key):
+    script = 'return (await import("/assets/export.js")).formatClipboardHtml(arguments[0])'
+    page.find("textarea")
+    assert "12<br>150" in page.browser.execute_script(script, "| Desks |\n|---|\n| 12<br>150 |")

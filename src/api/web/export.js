@@ -23,6 +23,16 @@ function copyWithoutControls(turn) {
   return copy;
 }
 
+// Without the page's style sheet, only an element breaks the line of a table's cell.
+function insertCellBreaks(root) {
+  for (const parent of root.querySelectorAll("th *, td *")) {
+    for (const node of [...parent.childNodes].filter((child) => child.data?.includes("\n"))) {
+      node.replaceWith(...node.data.split("\n").flatMap((line) => [createElement("br"), line]).slice(1));
+    }
+  }
+  return root;
+}
+
 function createExportBody(title, turns, footnote) {
   return createElement(
     "body",
@@ -48,7 +58,7 @@ export async function downloadExport(client, baseName, body, path = "/v1/exports
 
 /** The file has each turn's warnings, read share, marked citations and sources. */
 export function exportConversation(title, turns, footnote) {
-  const blob = new Blob([HEAD, createExportBody(title, turns, footnote).outerHTML], { type: "text/html" });
+  const blob = new Blob([HEAD, insertCellBreaks(createExportBody(title, turns, footnote)).outerHTML], { type: "text/html" });
   downloadBlob(blob, `${removeExtension(title)} answers.html`);
 }
 
@@ -94,5 +104,5 @@ export function formatClipboardHtml(markdown) {
     if (/^[-+] (?:[(.]|[A-Z]{2,3} ?)?[\p{N}\p{Sc}]/u.test(marker + item.textContent)) firstLine.prepend(marker);
   }
   for (const child of element.querySelectorAll("[style]")) child.removeAttribute("style");
-  return element.innerHTML;
+  return insertCellBreaks(element).innerHTML;
 }

@@ -588,3 +588,10 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A faulty worker passed its audit with a job that had ended early](partial-job-passed-an-audit.md)
 - [The page ranges that 0.3.0 stored took memory outside the budget](released-page-ranges-took-memory.md)
 - [Slow downloads blocked other people's uploads](slow-downloads-blocked-uploads.md)
+- [The amounts in a cell's lines left their items](cell-lines-were-joined.md)
+- [Copy joined the lines of a table's cell](copy-joined-a-cells-lines.md)
+- [Nested bullets lost their level](nested-bullets-lost-their-level.md)
+- [The page aborted its own upload on a slow link](page-aborted-its-own-upload.md)
+- [The page of a removed node stranded its question and files](removed-node-stranded-a-question.md)
+- [Editing a table dropped verdicts, and offered a private table no files](table-edit-dropped-verdicts.md)
+- [A Word file's text boxes and drawn lines were read without their positions](word-positions-were-ignored.md)

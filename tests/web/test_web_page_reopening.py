@@ -5,6 +5,7 @@ import time
 
 from library_support import LibraryUser
 from local_cluster import wait_until
+from selenium.webdriver.common.keys import Keys
 
 from web.test_web_page_history import (
     FAST_CLOCK_SCRIPT,
@@ -97,3 +98,31 @@ def test_page_does_not_call_a_former_members_conversation_deleted(cluster, page)
     ben.request_json("DELETE", f"/v1/records/{record['id']}")
     page.ask_question("Why?", 8)
     page.wait_for_text(".chat .notices .error", "This conversation was deleted")
+
+
+def test_page_of_a_removed_node_passes_on_its_question_and_file(start_cluster, page):
+    cluster = start_cluster(node_count=4)
+    node = cluster.nodes[3]
+    page.sign_in(node.url, cluster.api_key)
+    page.drop_file("lease.txt", b"The rent is 900.")
+    page.wait_for_text(".document-status", "Ready")
+    node.stop()
+    wait_until(lambda: cluster.run_command("remove", node.id, check=False).returncode == 0, 60)
+    page.browser.execute_script(FAST_CLOCK_SCRIPT)
+    page.ask_question("Rent?")
+    old_handles = set(page.browser.window_handles)
+    page.find(".chat .notices a").click()
+    page.browser.get_log("browser")  # Discards the CORS errors.
+    (handle,) = wait_until(lambda: set(page.browser.window_handles) - old_handles)
+    page.browser.switch_to.window(handle)
+    try:
+        page.find("#api-key").send_keys(cluster.api_key, Keys.ENTER)
+        button = page.find(".draft-offer button")
+        assert page.find("textarea").get_property("value") == ""
+        button.click()
+        page.wait_for_text(".attachments", "Ready")
+        assert page.get_texts(".attachments .document-name") == ["lease.txt"]
+        assert page.find("textarea").get_property("value") == "Rent?"
+    finally:
+        page.browser.close()
+        page.activate_tab()

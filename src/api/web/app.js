@@ -7,7 +7,7 @@ import { Conversation } from "./conversation.js";
 import { endSession, showCredentials } from "./credentials.js";
 import { runDashboard } from "./dashboard.js";
 import { createIncompleteListNotices, createNotice, createUnreachedNotices, getElement } from "./dom.js";
-import { warnIfFailoverIsBlocked } from "./failover_notice.js";
+import { offerOpenerDraft, warnIfFailoverIsBlocked } from "./failover_notice.js";
 import { showHandoverNotice } from "./handover_notice.js";
 import { HistoryList, confirmConversationDeletion, deleteConversation, formatConversationHash, listRecords } from "./history.js";
 import { showKeys } from "./keys.js";
@@ -251,6 +251,16 @@ getElement("sign-out").onclick = async () => {
   signOut();
 };
 
+function showFileInput() {
+  if (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility()) showNewConversation();
+}
+
+offerOpenerDraft(({ question, files }) => {
+  if (files.length > 0 || getElement("chat-view").hidden) showFileInput();
+  conversation.input.value = [question, conversation.input.value].filter(Boolean).join("\n");
+  for (const file of files) conversation.attachments.attachFile(file);
+});
+
 // A file dropped anywhere is attached. The browser would otherwise leave the page to open it.
 for (const type of ["dragover", "dragleave", "drop"]) {
   document.addEventListener(type, (event) => {
@@ -261,7 +271,7 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     const uploadZone = document.querySelector("main:not([hidden]) .upload-zone:not([inert])");
     if (uploadZone) return void uploadZone.uploadDroppedFiles(event.dataTransfer);
     const editor = findOpenEditor();
-    if (!editor && (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility())) showNewConversation();
+    if (!editor) showFileInput();
     for (const file of event.dataTransfer.files) (editor ?? conversation).attachments.attachFile(file);
     conversation.input.focus();
   });

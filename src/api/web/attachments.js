@@ -46,8 +46,12 @@ export class Attachments {
     return this.#entries.flatMap((entry) => entry.document ?? []);
   }
 
+  listUnstoredFiles() {
+    return this.#entries.flatMap((entry) => entry.file ?? []);
+  }
+
   hasUnstoredFiles() {
-    return this.#entries.some((entry) => entry.file);
+    return this.listUnstoredFiles().length > 0;
   }
 
   attachFile(file, encoding = "UTF-8") {

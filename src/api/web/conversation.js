@@ -405,7 +405,8 @@ export class Conversation {
   }
 
   showError(error, isStored = false) {
-    if (error.code === "origin_rejected") return this.showNotices(createOriginNotice(error));
+    const getDraft = () => ({ question: this.input.value, files: this.attachments.listUnstoredFiles() });
+    if (error.code === "origin_rejected") return this.showNotices(createOriginNotice(error, getDraft));
     const isFull = LENGTH_ERROR_CODES.includes(error.code);
     let cause = isFull ? "The documents and messages are too long for this request. " : "";
     if (error.code === "not_found" && !this.#matter && !isStored) cause = "This conversation was deleted, or has expired. ";

@@ -1,13 +1,43 @@
 // The warning that this browser cannot continue on another node, with its remedy.
 
-import { createElement, createNotice, getElement } from "./dom.js";
+import { createButton, createElement, createNotice, getElement } from "./dom.js";
+import { formatQuantity } from "./format.js";
+
+const DRAFT_REQUEST = "seqsplit-draft-request";
 
 const createLink = (href, text) => createElement("a", { href }, text);
 
-/** The argument is an ApiError with the code "origin_rejected". */
-export function createOriginNotice({ message, nodeUrl }) {
-  const link = createLink(`${nodeUrl}/${location.hash}`, "Continue there");
-  return createNotice("error", `${message} `, Object.assign(link, { target: "_blank" }));
+/**
+ * The first argument is an ApiError with the code "origin_rejected". `getDraft` returns the unsent
+ * {question, files}, which the other node's page receives. The key stays in this origin.
+ */
+export function createOriginNotice({ message, nodeUrl }, getDraft) {
+  const link = Object.assign(createLink(`${nodeUrl}/${location.hash}`, "Continue there"), { target: "_blank" });
+  link.onclick = (event) => {
+    event.preventDefault();
+    const tab = window.open(link.href);
+    window.onmessage = ({ source, data }) => {
+      if (source === tab && data === DRAFT_REQUEST) tab.postMessage(getDraft(), link.origin);
+    };
+  };
+  return createNotice("error", `${message} `, link);
+}
+
+/** Any site can open this page and send a draft, so `addDraft` receives it only after a click. */
+export function offerOpenerDraft(addDraft) {
+  window.addEventListener("message", ({ source, origin, data }) => {
+    const { question, files } = data ?? {};
+    const isDraft = typeof question === "string" && Array.isArray(files) && files.every((file) => file instanceof File);
+    if (!window.opener || source !== window.opener || !isDraft || (!question && files.length === 0)) return;
+    const acceptDraft = () => {
+      notice.remove();
+      addDraft({ question, files });
+    };
+    const text = `The page at ${origin} has an unsent question with ${formatQuantity(files.length, "file")}. `;
+    const notice = createNotice("info draft-offer", text, createButton("Add it here", acceptDraft));
+    getElement("failover-notices").append(notice);
+  });
+  window.opener?.postMessage(DRAFT_REQUEST, "*");
 }
 
 /** `nodes` is the list in GET /v1/cluster. */
@@ -23,5 +53,5 @@ export async function warnIfFailoverIsBlocked(client, nodes) {
     remedy = ["Ask your administrator to install ", link, " in this browser."];
   }
   const notice = createNotice("warning", "Answers will stop if this machine fails. ", ...remedy);
-  getElement("failover-notices").replaceChildren(notice);
+  getElement("failover-notices").prepend(notice);
 }

@@ -21,6 +21,8 @@
 **Fix.** A heading must start every page of its table, and share no value with another row in the same column. With those conditions it can have three rows. What remains has the text of a repeated heading, so a warning names the row if the versions differ in it.
 The comparison, not the converter, reads a last line as the footer if each page ends with it and its own page number. No reader loses the number, and a wrong number is a change.
 
-**Cost.** A table that repeats its heading on only some pages, or whose heading equals a value, lists the copies as changes.
+**Regression, found by the tester of that fix.** One cell "Signed" below the heading "Signed", or a second table on the next page, made every copy a change. A page that starts with another row now starts another table, and half of a row's cells must have a value that a quarter of the items have.
+
+**Cost.** A table that repeats its heading on only some pages lists later copies as changes.
 
 **Tests.** `ComparisonTest.ReportsACopiedFirstRowWithoutAnAmount`, `IgnoresARepeatedHeadingOfTwoRows`, `ComparesALastLineWithItsPageNumberAsTheFooter`.

@@ -32,5 +32,15 @@ A tool's equations got the prefix "Numbers:" afterwards, by which passage select
 **Tests.** `tests/answers/test_number_values.py` checks the answers of the 350M model. It omits two prompts that this model miscopies with any build: an English sentence with "1.975,50 €", and the Mexican one.
 `src/api/requests/number_instruction_test.cc` checks the text.
 
+**More than 16 numbers.** Deleting the rule left such a text with nothing, which a reading of the change found. For two lists of 20 amounts with "104.125" and "$480.50":
+
+| The prompt has | Wrong amounts, of 12 | Wrong decimal numbers, of 8 |
+|---|---|---|
+| Nothing | 8 | 2 |
+| All 20 equations; three and "And so on"; a pattern with an example | 5; 8; 7 | 3; 4; 2 |
+| The rule | 2 | 5 |
+
+So such a text keeps the rule, but only if it has no number with a decimal point that the rule could change.
+
 **Integers.** An `integer` cannot take the model's point, so the grammar lets the model either continue or end the number. The 2B then wrote 750 for "7.500 piezas", and 17125 for the whole pesos of a Mexican "17.125".
 Stating both values for such numbers corrected none of three wrong answers to five further prompts, and changed the string "8.245", so it was dropped. Forcing the third digit would replace a right 750, such as a tenth of that quantity.

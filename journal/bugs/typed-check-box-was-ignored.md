@@ -4,6 +4,8 @@
 
 **Cause.** In a quotation, any brackets without a digit stood for omitted words, and a document had no word for an empty box.
 
-**Fix.** "[ ]", "[_]" and "[X]" are the words "☐" and "☒", and keep their line together in a passage. After a letter, as in "provide[]", brackets still mark an omission.
+**Fix.** "[ ]", "[_]" and "[X]" are the words "☐" and "☒", and keep their line together in a passage. In a quotation, "[]" still marks an omission.
+
+**Regression, found by the tester of that fix.** It rejected "shall [] pay", a box of three spaces and "[X]" for "☑", and missed "Yes[X]". Each is now read.
 
 **Tests.** The cases with "Sublet" in `citation_check_test.cc`, and `FieldExtractionTest.QuotationHasItsTypedCheckBoxAndTrackedSign`.

@@ -111,10 +111,11 @@ bool EndsWithLossParenthesis(std::string_view text) {
 
 bool HasDetachedMinus(std::string_view before, std::string_view after) {
   constexpr size_t kMaxContextByteCount = 12;
-  static const TextPattern kLeadingMinus(fmt::format(R"((?:\| |\t){}(?: |\xC2\xA0)\z)", kMinus));
-  static const TextPattern kCellStart(R"((?:\| |\t)\z)");
+  // After a tab, a dash can be a bullet, or separate a label from its amount.
+  static const TextPattern kLeadingMinus(fmt::format(R"((?:\| {}|\t−)(?: |\xC2\xA0)\z)", kMinus));
+  static const TextPattern kCellStart(R"(\| \z)");
   static const TextPattern kCellEnd(
-      fmt::format(R"(^(?: ?(?:€|%))?({})?(?: \||[\t\r\n]|\z))", kMinus));
+      fmt::format(R"(^(?: ?(?:€|%))?(?:({})(?: \||\z)| \||[\t\r\n]|\z))", kMinus));
   const size_t offset = before.size() - std::min(before.size(), kMaxContextByteCount);
   const auto cell_end = kCellEnd.FindFirstMatch(after);
   if (!cell_end && !after.empty()) return false;

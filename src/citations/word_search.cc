@@ -14,8 +14,8 @@ namespace {
 
 constexpr size_t kMaxOmittedWordCount = 300;
 
-// After a letter, "[]" marks an omitted ending.
-constexpr char kTypedBox[] = R"((?<![A-Za-z])\[(?:[ _]{0,2}| ?([xX]) ?)\])";
+// Its group is the mark of a selected one.
+constexpr char kTypedBox[] = R"(\[(?:(?:[ _]|\xC2\xA0){1,6}| ?([xX]) ?)\])";
 
 constexpr std::u32string_view kMinusKey = U"-";
 // Any other symbol is a word.
@@ -175,6 +175,10 @@ void ReadPunctuation(std::string_view text, TextWord& word) {
 
 // A quotation has no table around its parentheses, so any amount in them can be a loss.
 bool MatchesQuotedWord(const TextWord& word, const TextWord& quoted) {
+  const auto is_retyped_tick = [](const TextWord& tick, const TextWord& box) {
+    return tick.key == U"☑" && box.key == U"☒" && box.source.starts_with('[');
+  };
+  if (is_retyped_tick(word, quoted) || is_retyped_tick(quoted, word)) return true;
   return word.key == quoted.key && (!word.is_loss || quoted.is_parenthesized) &&
          (!word.has_detached_minus || quoted.adjoins_dash) &&
          (!quoted.is_enclosed_amount || word.is_parenthesized) &&
@@ -198,7 +202,7 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
   // A footnote marker, unlike a number in a draft's brackets, touches the text before it. The
   // second alternative is the marker of a quoted line.
   static const TextPattern kMarkup(R"((?m)(?<=[\w.,;:")\]]|”)\[\d{1,3}\]|^(?:>++ )+|^>++\r?$)");
-  static const TextPattern kBox(std::string(R"(\G)") + kTypedBox);
+  static const TextPattern kBox(std::string(R"(\G(?:(?<![A-Za-z])\[\]|)") + kTypedBox + ")");
   std::vector<TextWord> words;
   for (std::string_view rest : kMarkup.SplitText(text)) {
     for (bool is_in_word = false, follows_term = false; !rest.empty();) {
@@ -254,8 +258,8 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
 }
 
 std::vector<std::vector<TextWord>> ListFragments(std::string_view quotation) {
-  static const TextPattern kOmission(std::string(kTypedBox) +
-                                     R"((*SKIP)(*FAIL)|\. ?\. ?\.|…|\w*\[[^\]\d]*\]\w*)");
+  static const TextPattern kOmission(std::string(R"(\. ?\. ?\.|…|\w*(?!)") + kTypedBox +
+                                     R"()\[[^\]\d]*\]\w*)");
   std::vector<std::vector<TextWord>> fragments;
   for (const std::string_view part : kOmission.SplitText(quotation)) {
     if (auto words = ListTextWords(part); !words.empty()) fragments.push_back(std::move(words));

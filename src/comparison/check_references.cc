@@ -208,8 +208,10 @@ std::vector<UnlocatedFinding> CheckReferences(const CheckedDocument& document) {
         continue;
     } else if (const auto section = markers_by_label.find(label);
                section != markers_by_label.end()) {
-      for (const std::string& marker :
-           ListCitedItems(GetTextAfter(document.text, reference.text))) {
+      const std::string_view after = GetTextAfter(document.text, reference.text);
+      // In "sub clauses 1 (a) to (j)", the number can count within the current section.
+      if (!after.starts_with('(') && !section->second.contains("a")) continue;
+      for (const std::string& marker : ListCitedItems(after)) {
         if (!section->second.contains(marker))
           add_missing_section(fmt::format("{}({})", label, marker), reference);
       }

@@ -134,7 +134,7 @@ TEST(ComparisonTest, ReportsACopiedFirstRowWithoutAnAmount) {
   for (const std::string rest :
        {"| Roof | Landlord |\n| Tax | Tenant |\n", "| Roof | Landlord |\n\f| Tax | Agent |\n"}) {
     EXPECT_THAT(DescribeChanges(row + rest + "\f| Gas | Bank |",
-                                row + rest + '\f' + row + "| Gas | Bank |"),
+                                fmt::format("{0}{1}\f{0}| Gas | Bank |", row, rest)),
                 ElementsAre(HasSubstr("Cleaning")))
         << rest;
   }
@@ -143,6 +143,18 @@ TEST(ComparisonTest, ReportsACopiedFirstRowWithoutAnAmount) {
   EXPECT_THAT(Comparison(table, table + row).BuildReport()->warnings,
               ElementsAre(HasSubstr("Cleaning")));
   EXPECT_THAT(Comparison(table + row, table + row).BuildReport()->warnings, IsEmpty());
+}
+
+TEST(ComparisonTest, IgnoresTheRepeatedHeadingsOfAdjacentTablesAndOneThatEqualsACell) {
+  const auto build_tables = [](bool repeats_headings) {
+    std::string text;
+    for (const char* heading : {"| Deed | Signed | By |\n", "| Task | State | Person |\n"}) {
+      text += fmt::format("\f{}| A | Signed | Al |\n\f{}| B | Signed | Bo |\n", heading,
+                          repeats_headings ? heading : "");
+    }
+    return text;
+  };
+  EXPECT_THAT(DescribeChanges(build_tables(false), build_tables(true)), IsEmpty());
 }
 
 TEST(ComparisonTest, IgnoresARepeatedHeadingOfTwoRows) {

@@ -93,6 +93,7 @@ TEST(DocumentChecksTest, FindsEachCitedListItem) {
     EXPECT_THAT(ListSubjects(text), ElementsAre("3(d)")) << text;
   for (const char* text :
        {"It ends (c) under Section 3(a), or (d) on notice.", "See Section 3 (a).",
+        "See sub clauses 1 (a) to (d).",
         "It ends (i) under Section 3(a) and (ii), if late, at once.", "See Section 3 (law).",
         "It ends (c) under Section 3 or (d), if late, at once.", "Under Section 3 (d) pay it."})
     EXPECT_THAT(ListSubjects(text), IsEmpty()) << text;

@@ -253,7 +253,8 @@ struct TableRow {
   bool starts_page = false;
 };
 
-// Returns the runs of rows, which page breaks and their headers and footers do not end.
+// Returns the runs of rows. One continues on the next page, past any header or footer, only if that
+// page starts with its first row.
 std::vector<std::vector<TableRow>> ListTables(std::string_view text) {
   static const TextPattern kLine(R"((\f?)(?:(\|[^\n]*+)|(\[(?:header|footer): [^\n]*+)|[^\n]++))");
   std::vector<std::vector<TableRow>> tables(1);
@@ -261,11 +262,9 @@ std::vector<std::vector<TableRow>> ListTables(std::string_view text) {
   for (const auto& [line, page_break, row, margin_line, unused] : kLine.FindAllMatches(text)) {
     starts_page |= !page_break.empty();
     if (!margin_line.empty() || line == "\f") continue;
-    if (!row.empty()) {
-      tables.back().push_back({row, starts_page});
-    } else if (!tables.back().empty()) {
+    if (!tables.back().empty() && (row.empty() || (starts_page && row != tables.back()[0].text)))
       tables.emplace_back();
-    }
+    if (!row.empty()) tables.back().push_back({row, starts_page});
     starts_page = false;
   }
   return tables;
@@ -282,7 +281,8 @@ std::vector<std::pair<size_t, std::string_view>> ListCells(std::string_view row)
 }
 
 // Returns the copies of a table's heading: its first rows, if they start each of its later pages. A
-// row with an amount, or with a value that an item has in the same column, can be a further item.
+// row can be a further item if it has an amount, or if half of its cells have a common value of
+// their column, which a quarter of the items have.
 std::vector<std::string_view> ListRepeatedHeadingRows(std::span<const TableRow> table) {
   constexpr size_t kMaxHeadingRowCount = 3;
   static const TextPattern kAmount(R"((?:\$|€|£) ?\d|\| \(?-?(?!(?:19|20)\d\d \|)\d)");
@@ -301,17 +301,20 @@ std::vector<std::string_view> ListRepeatedHeadingRows(std::span<const TableRow> 
   size_t heading_row_count = 0;
   while (heading_row_count < kMaxHeadingRowCount && is_on_each_page(heading_row_count))
     ++heading_row_count;
-  std::set<std::pair<size_t, std::string_view>> item_cells;
+  std::map<std::pair<size_t, std::string_view>, size_t> cell_counts;
+  size_t item_count = 0;
   for (size_t index = 0, page_row_index = 0; index < table.size(); ++index, ++page_row_index) {
     if (table[index].starts_page) page_row_index = 0;
     if (page_row_index < heading_row_count) continue;
-    for (const auto& cell : ListCells(table[index].text)) item_cells.insert(cell);
+    ++item_count;
+    for (const auto& cell : ListCells(table[index].text)) ++cell_counts[cell];
   }
   std::vector<std::string_view> repeated_rows;
   for (size_t row_index = 0; row_index < heading_row_count; ++row_index) {
-    if (std::ranges::any_of(ListCells(table[row_index].text),
-                            [&](const auto& cell) { return item_cells.contains(cell); }))
-      break;
+    const auto cells = ListCells(table[row_index].text);
+    const size_t common_count = std::ranges::count_if(
+        cells, [&](const auto& cell) { return 4 * cell_counts[cell] >= item_count; });
+    if (2 * common_count >= cells.size() && !cells.empty()) break;
     for (const size_t page_index : std::span(page_indices).subspan(1))
       repeated_rows.push_back(table[page_index + row_index].text);
   }

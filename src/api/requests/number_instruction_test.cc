@@ -107,8 +107,18 @@ TEST(NumberInstructionTest, StatesALeadingZerosValueOnlyForANumericIdentifier) {
   for (const char* properties :
        {R"({"zipCode":{"type":"number"}})", R"({"id":{"anyOf":[{"type":"number"}]}})"})
     EXPECT_TRUE(add_instruction(properties).ends_with(R"("description":"07102 = 7102."})"));
-  EXPECT_FALSE(
-      add_instruction(R"({"zip":{"type":"string"},"rent":{"type":"number"}})").contains("7102"));
+  for (const char* properties : {R"({"zip":{"type":"string"},"page_number":{"type":"number"}})",
+                                 R"({"number_of_items":{"type":"number"}})"})
+    EXPECT_FALSE(add_instruction(properties).contains("7102"));
+}
+
+TEST(NumberInstructionTest, ManyIdentifiersDisplaceNoAmount) {
+  ChatMessage message{.role = "user", .content = "1.975,50 €"};
+  for (int index = 10; index < 26; ++index) message.content += fmt::format(" 00{}", index);
+  EXPECT_EQ(
+      AddNumberInstruction({.format_instruction = R"({"zip":{"type":"number"}})"}, {&message, 1})
+          .format_instruction,
+      R"({"zip":{"type":"number"},"description":"1.975,50 = 1975.50."})");
 }
 
 TEST(NumberInstructionTest, StatesAllValuesOrNone) {
@@ -116,6 +126,15 @@ TEST(NumberInstructionTest, StatesAllValuesOrNone) {
   for (int number = 100; number < 116; ++number) content += fmt::format("1.{},50 € ", number);
   EXPECT_EQ(ListStatedValues(content).size(), 16U);
   EXPECT_EQ(ListStatedValues(content + "2.000,50 €").size(), 0U);
+  const auto has_rule = [&](const char* suffix) {
+    const ChatMessage message{.role = "user", .content = content + "2.000,50 €. " + suffix};
+    return AddNumberInstruction({.format_instruction = R"({"type":"number"})"}, {&message, 1})
+        .format_instruction.contains("without thousands separators");
+  };
+  for (const char* suffix : {"", "§ 3.1 and 5.1.2 apply from 01.03.2026.", "1.250 €, 80,50 €"})
+    EXPECT_TRUE(has_rule(suffix)) << suffix;
+  for (const char* suffix : {"104.125", "$1,480.50", "4.5%", "Acme,4.125,36", "Lei 8.245"})
+    EXPECT_FALSE(has_rule(suffix)) << suffix;
 }
 
 }  // namespace

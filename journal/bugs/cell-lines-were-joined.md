@@ -6,7 +6,9 @@
 
 **Cause.** Every cell was joined into one line.
 
-**Fix.** If a cell lists amounts, and all cells of its row have equally many short lines, each line becomes a row, as in the file's PDF. Otherwise semicolons separate the amounts if a line is empty or two digits would meet; elsewhere they would be false changes against a PDF.
+**Fix.** If a cell lists amounts of one unit, and all cells of its row have equally many lines, each line becomes a row, as in the file's PDF. Otherwise semicolons separate the amounts if a line is empty or two digits would meet; elsewhere they would be false changes against a PDF.
+
+**A regression of the first version,** found by the tester of the fixes: it split "Rent" above "(monthly)", a label beside a deleted and an inserted amount, and one beside amounts of two units. A limit of 40 bytes a line also made an insertion change the whole row; it now applies only beside an empty line.
 
 **Rejected.** A mark for every line break would change each quotation from a cell of prose, and each comparison with a PDF. Pairing lines of different counts is wrong if a label wraps, or the cell is centred.
 

@@ -19,4 +19,4 @@
 "Notice is thirty ninety days" is no current text either, so a red English number below 100 before another in a second colour is now deleted, unless both combine, as "twenty five" does.
 Any red word before a blue one cannot be treated so: "may **not** *sublet*" has the same bytes with two emphasised words. Test: `test_red_number_word_before_its_replacement_is_deleted`.
 
-A tester found that this deleted the count of "two five-year options". A number before one that a hyphen or a singular unit continues is now only warned about, in digits too. Test: `test_red_count_before_a_colored_adjective_is_not_deleted`.
+A tester found that this deleted the count of "two five-year options". A number before one that a hyphen or a singular unit continues is now only warned about, in digits too, unless it follows "a" or "an", as no count does. Test: `test_red_count_before_a_colored_adjective_is_not_deleted`.

@@ -38,8 +38,10 @@ in three fonts, with 450 boxes over one word each. One mean width found 149 cove
 
 **Fix.** That rule is gone. For glyphs in a substitute font, `CoverDetector` estimates the position with a narrow font: further left by 26% of the width since the last tab or cell, and further up by 26% of the long lines since the box's origin. A glyph is covered only if both positions are under the box.
 
+The first version carried that shift across a page break, so a box on a later page removed nothing; the tester of the fixes found that. A page with empty space now resets it.
+
 **Rejected.** A second export with another font needs an edited copy of each of four formats.
 
 **Cost.** Without its font, a word in the middle of a line under a small box is read, with the warning. Before, its neighbours were removed instead, unless the font was as wide as DejaVu.
 
-**Tests.** The two that start with `test_substitute_font`, and `test_covered_text_before_empty_paragraphs_is_omitted`.
+**Tests.** Those that start with `test_substitute_font`, and `test_covered_text_before_empty_paragraphs_is_omitted`.

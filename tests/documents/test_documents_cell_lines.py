@@ -6,6 +6,7 @@ from document_support import build_docx, build_paragraph, convert
 from documents.test_documents_docx import build_level, build_list_properties
 
 ITEMS = ["Rent", "Cleaning", "Parking"]
+LONG_ITEM = "Cleaning of the common parts and the windows"
 
 
 def build_docx_row(cells):
@@ -36,6 +37,10 @@ def build_html_row_of_paragraphs(cells):
         ([ITEMS, ["", "$500", "$70"]], "| Rent |  |\n| Cleaning | $500 |\n| Parking | $70 |"),
         ([ITEMS, ["$500", "$70"]], "| Rent Cleaning Parking | $500 $70 |"),
         ([["Rent"], ["$500", "", "$70"]], "| Rent | $500; ; $70 |"),
+        ([["Rent", "(monthly)"], ["$5", "$7"]], "| Rent (monthly) | $5 $7 |"),
+        ([["Acme", "Limited"], ["5 shares", "25%"]], "| Acme Limited | 5 shares 25% |"),
+        ([["Rent", LONG_ITEM], ["$5", "$7"]], f"| Rent | $5 |\n| {LONG_ITEM} | $7 |"),
+        ([[LONG_ITEM, "Heat", "Gas"], ["$5", "", "$7"]], f"| {LONG_ITEM} Heat Gas | $5; ; $7 |"),
         ([["Desks"], ["12", "150"]], "| Desks | 12; 150 |"),
         ([["Service", "charge"], ["$5", "$7"]], "| Service charge | $5 $7 |"),
         (
@@ -46,6 +51,11 @@ def build_html_row_of_paragraphs(cells):
 )
 def test_amounts_in_the_lines_of_a_cell_stay_with_their_items(build_row, cells, expected):
     assert convert(build_row(cells))["text"] == expected
+
+
+def test_deleted_amount_has_no_row_of_its_own():
+    cells = [["Base", "Rent"], ["<del>$900</del>", "<ins>$950</ins>"]]
+    assert "$950" in convert(build_html_row(cells))["text"].splitlines()[0]
 
 
 def test_nested_bullets_are_indented():

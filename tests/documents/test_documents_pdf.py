@@ -368,3 +368,9 @@ def test_red_count_before_a_colored_adjective_is_not_deleted(markup):
     sentence = f"The tenant has {markup} options."
     assert "[deleted" not in convert_paragraph(sentence)["text"]
     assert "[deleted" not in convert(f"<html><p>{sentence}</html>".encode())["text"]
+
+
+def test_red_number_between_an_article_and_its_replacement_is_deleted():
+    numbers = "<font color=red>three</font> <font color=blue>five</font>"
+    text = convert(f"<html><p>It has a {numbers}-year term.</html>".encode())["text"]
+    assert text == "It has a [deleted: three] five-year term."

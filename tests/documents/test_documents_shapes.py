@@ -174,3 +174,11 @@ def convert_clause_with_line(top_points):
 @pytest.mark.parametrize(("top_points", "has_warning"), [(0, False), (6, True), (13, False)])
 def test_line_through_a_paragraph_gives_a_warning(top_points, has_warning):
     assert bool(convert_clause_with_line(top_points)["warnings"]) == has_warning
+
+
+def test_substitute_font_moves_no_text_across_a_page_break():
+    box = r"{\shp{\*\shpinst\shpleft0\shptop1400\shpright8600\shpbottom1750\shpwr3\shpfblwtxt0"
+    box += r"\shpbxcolumn\shpbypage{\sp{\sn shapeType}{\sv 1}}{\sp{\sn fillColor}{\sv 0}}}}"
+    body = rf"{RECITAL}\par\page {box}The price is $95,000.\par Signed."
+    text = convert(rf"{{\rtf1{{\fonttbl{{\f0 Missing Font;}}}}\f0 {body}}}".encode())["text"]
+    assert text.split() == [*RECITAL.split(), "Signed."]

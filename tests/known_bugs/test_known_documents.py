@@ -258,3 +258,20 @@ def test_bullet_that_changes_its_level_is_a_change(tmp_path):
         path.write_text(f"<html><ul><li>For a fee:<ul><li>Cleaning{items}</ul></html>")
     report = json.loads(run_seqsplit("compare", *paths, "--json").stdout)
     check_known_issue(report["changes"], report)
+
+
+@mark_known_issue("a column of remarks has the same pixels")
+def test_scanned_sentences_that_end_with_the_rows_of_a_table_are_not_interleaved():
+    lines = [
+        "The tenant pays these charges.",
+        "They are due in advance.",
+        "Interest accrues daily.",
+    ]
+    cells = [
+        (72, 700, lines),
+        (330, 700, ["Rent", "Heat", "Water"]),
+        (430, 700, ["$900", "$80", "$20"]),
+    ]
+    text = scan_cells(cells)["text"]
+    assert "| Heat | $80 |" in text
+    check_known_issue(" ".join(lines) in " ".join(text.split()), text)

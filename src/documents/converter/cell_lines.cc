@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <cctype>
 #include <regex>
+#include <set>
 #include <vector>
 
 #include "documents/converter/markup.h"
@@ -36,7 +37,7 @@ struct CellLines {
     static const std::regex kAmount(
         R"([-(]?(?:(?:\$|€|£|¥|[A-Z]{3}) ?)?[-(]?\d(?:[\d,.' ]*\d)?\)?(?: ?(?:%|€|[a-z]+|[A-Z]{3}))?)");
     const size_t amount_count = std::ranges::count_if(lines, [](const std::string& line) {
-      return line.size() <= kMaxUnwrappedBytes &&
+      return line.size() <= kMaxUnwrappedBytes && !HasMark(Mark::kDeleted, line) &&
              std::regex_match(JoinLines(RemoveMarks(line)), kAmount);
     });
     const size_t text_count = lines.size() - std::ranges::count(lines, "");
@@ -46,7 +47,8 @@ struct CellLines {
   // Returns whether spaces would hide an empty line, or join two numbers.
   bool NeedsSeparators() const {
     const auto are_joined = [](const std::string& upper, const std::string& lower) {
-      const std::string first = JoinLines(RemoveMarks(upper)), second = JoinLines(RemoveMarks(lower));
+      const std::string first = JoinLines(RemoveMarks(upper)),
+                        second = JoinLines(RemoveMarks(lower));
       return first.empty() || (std::isdigit(static_cast<unsigned char>(first.back())) &&
                                std::isdigit(static_cast<unsigned char>(second[0])));
     };
@@ -54,9 +56,35 @@ struct CellLines {
     return std::ranges::adjacent_find(used_lines, are_joined) != used_lines.end();
   }
 
-  bool HasShortLines(size_t min_count) const {
-    return lines.size() >= min_count && std::ranges::all_of(lines, [](const std::string& line) {
-             return line.size() <= kMaxUnwrappedBytes && !line.starts_with('|');
+  // Amounts of two units, such as a monthly and a yearly one, can describe one item.
+  bool ListsAmountsOfOneUnit() const {
+    std::set<std::string> units;
+    for (const std::string& line : lines) {
+      std::string unit = RemoveMarks(line);
+      const auto is_number_part = [](char code) {
+        return std::string_view("0123456789,.'-() ").contains(code);
+      };
+      if (unit.find_first_of("0123456789") == std::string::npos) continue;
+      std::erase_if(unit, is_number_part);
+      if (!units.insert(unit).second) return ListsAmounts();
+    }
+    return false;
+  }
+
+  bool HasEmptyLine() const {
+    return std::ranges::count(std::span(lines).first(used_count), "") > 0;
+  }
+
+  // An empty line in the row can be beside the second printed line of a long one.
+  bool CanListItems(size_t row_count, bool has_empty_line) const {
+    const bool lists_amounts = ListsAmounts();
+    return lines.size() >= row_count && std::ranges::none_of(lines, [&](const std::string& line) {
+             const std::string text = JoinLines(RemoveMarks(line));
+             const bool is_continuation =
+                 (text[0] >= 'a' && text[0] <= 'z') ||
+                 (text.starts_with('(') && text.ends_with(')') && !lists_amounts);
+             return is_continuation || text.starts_with('|') ||
+                    (has_empty_line && text.size() > kMaxUnwrappedBytes);
            });
   }
 };
@@ -66,23 +94,23 @@ struct CellLines {
 std::string FormatRowWithLines(std::span<const std::string> cells) {
   const std::vector<CellLines> columns(cells.begin(), cells.end());
   if (std::ranges::none_of(columns, &CellLines::ListsAmounts)) return FormatTableRow(cells);
-  const size_t row_count = std::ranges::max_element(columns, {}, &CellLines::used_count)->used_count;
-  // The lines of one label are no items.
-  const auto continues_sentence = [](const std::string& line) {
-    return !line.empty() && line[0] >= 'a' && line[0] <= 'z';
-  };
+  const size_t row_count =
+      std::ranges::max_element(columns, {}, &CellLines::used_count)->used_count;
+  const bool has_empty_line = std::ranges::any_of(columns, &CellLines::HasEmptyLine);
   const bool has_rows =
-      std::ranges::count_if(columns, [](const CellLines& cell) { return cell.used_count > 1; }) > 1 &&
+      std::ranges::count_if(columns, [](const CellLines& cell) { return cell.used_count > 1; }) >
+          1 &&
+      std::ranges::any_of(columns, &CellLines::ListsAmountsOfOneUnit) &&
       std::ranges::all_of(columns, [&](const CellLines& cell) {
-        return cell.used_count == 0 ||
-               (cell.HasShortLines(row_count) && std::ranges::none_of(cell.lines, continues_sentence));
+        return cell.used_count == 0 || cell.CanListItems(row_count, has_empty_line);
       });
   std::vector<std::string> texts(cells.begin(), cells.end());
   if (!has_rows) {
     for (size_t index = 0; index < columns.size(); ++index) {
       const CellLines& cell = columns[index];
       if (cell.ListsAmounts() && cell.NeedsSeparators())
-        texts[index] = fmt::to_string(fmt::join(std::span(cell.lines).first(cell.used_count), "; "));
+        texts[index] =
+            fmt::to_string(fmt::join(std::span(cell.lines).first(cell.used_count), "; "));
     }
     return FormatTableRow(texts);
   }

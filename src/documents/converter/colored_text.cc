@@ -166,7 +166,10 @@ ColorMarks FindReplacedNumbers(std::span<const ColoredText> texts) {
       continue;
     }
     const bool is_separated = old_run.text.ends_with(' ') || new_run.text.starts_with(' ');
-    if (is_separated && next.continues_line && StartsAdjective(new_run.text, next.text)) continue;
+    const bool follows_article = previous.text.ends_with(" a ") || previous.text.ends_with(" an ");
+    if (is_separated && !follows_article && next.continues_line &&
+        StartsAdjective(new_run.text, next.text))
+      continue;
     for (size_t text_index = old_run.begin; text_index < (is_separated ? old_run : new_run).end;
          ++text_index) {
       marks[text_index] = text_index < old_run.end ? Mark::kDeleted : Mark::kInserted;

@@ -25,6 +25,17 @@ struct RenderedText {
 
 bool IsGraphic(char32_t code) { return u_isgraph(static_cast<UChar32>(code)); }
 
+// Returns whether a page has so much space below its text that the next one does not continue it.
+bool HasPageBreak(const PdfDrawing& drawing, std::span<const PdfGlyph> glyphs) {
+  constexpr double kMinSpaceShare = 0.2;
+  std::set<double> baselines = {drawing.page_box.bottom};
+  for (const PdfGlyph& glyph : glyphs) baselines.insert(glyph.y);
+  // A footer can follow the space.
+  return std::ranges::adjacent_find(baselines, [&](double upper, double lower) {
+           return lower - upper > kMinSpaceShare * drawing.page_box.GetHeight();
+         }) != baselines.end();
+}
+
 // LibreOffice's substitute for a missing font is wider than most fonts, so it moves text to the
 // right and down. A glyph is covered only if it would also be with a narrow font.
 class CoverDetector {
@@ -71,7 +82,8 @@ class CoverDetector {
           draw_indexes.insert(glyph.draw_index);
       }
     }
-    earlier_shift_ += sum_line_shifts(0, HUGE_VAL);
+    earlier_shift_ =
+        HasPageBreak(drawing, glyphs) ? 0 : earlier_shift_ + sum_line_shifts(0, HUGE_VAL);
     return draw_indexes;
   }
 
@@ -90,7 +102,7 @@ class CoverDetector {
 
   const std::set<int> substitute_font_ids_;
   const std::vector<ShapePlacement> shapes_;
-  double earlier_shift_ = 0;  // Of the lines of earlier pages.
+  double earlier_shift_ = 0;  // Of the earlier pages since the last page break.
 };
 
 void AppendPageText(const PdfDrawing& drawing, CoverDetector& detector, RenderedText& text) {

@@ -42,5 +42,7 @@ A tool's equations got the prefix "Numbers:" afterwards, by which passage select
 
 So such a text keeps the rule, but only if it has no number with a decimal point that the rule could change.
 
+**Cost.** The model miscopies more numbers with one point and no unit of money or area, for which a guess of the language had been right. The tester of this fix found that for "1.250 qm", which is now a unit.
+
 **Integers.** An `integer` cannot take the model's point, so the grammar lets the model either continue or end the number. The 2B then wrote 750 for "7.500 piezas", and 17125 for the whole pesos of a Mexican "17.125".
 Stating both values for such numbers corrected none of three wrong answers to five further prompts, and changed the string "8.245", so it was dropped. Forcing the third digit would replace a right 750, such as a tenth of that quantity.

@@ -6,6 +6,6 @@
 
 **Fix.** "[ ]", "[_]" and "[X]" are the words "☐" and "☒", and keep their line together in a passage. In a quotation, "[]" still marks an omission.
 
-**Regression, found by the tester of that fix.** It rejected "shall [] pay", a box of three spaces and "[X]" for "☑", and missed "Yes[X]". Each is now read.
+**Regression, found by the tester of that fix.** It rejected "shall [] pay", a box of three spaces and "[X]" for "☑", and missed "Yes[X]". Each is now read, as are "provide[ ]", "[_X_]" and the blank "[_____]", which that repair rejected.
 
 **Tests.** The cases with "Sublet" in `citation_check_test.cc`, and `FieldExtractionTest.QuotationHasItsTypedCheckBoxAndTrackedSign`.

@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kMaxOmittedWordCount = 300;
 
 // Its group is the mark of a selected one.
-constexpr char kTypedBox[] = R"(\[(?:(?:[ _]|\xC2\xA0){1,6}| ?([xX]) ?)\])";
+constexpr char kTypedBox[] = R"(\[(?:(?: |\xC2\xA0){1,6}|_{1,3}|[ _]{0,3}([xX])[ _]{0,3})\])";
 
 constexpr std::u32string_view kMinusKey = U"-";
 // Any other symbol is a word.
@@ -258,8 +258,8 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
 }
 
 std::vector<std::vector<TextWord>> ListFragments(std::string_view quotation) {
-  static const TextPattern kOmission(std::string(R"(\. ?\. ?\.|…|\w*(?!)") + kTypedBox +
-                                     R"()\[[^\]\d]*\]\w*)");
+  static const TextPattern kOmission(std::string(R"(\. ?\. ?\.|…|\w*[a-z]\[ \]|\w*(?!)") +
+                                     kTypedBox + R"()\[[^\]\d]*\]\w*)");
   std::vector<std::vector<TextWord>> fragments;
   for (const std::string_view part : kOmission.SplitText(quotation)) {
     if (auto words = ListTextWords(part); !words.empty()) fragments.push_back(std::move(words));

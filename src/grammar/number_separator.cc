@@ -254,8 +254,9 @@ std::vector<PointGroupedNumber> ListPointGroupedNumbers(std::string_view text) {
     const bool is_ambiguous = number.find('.') == number.find_last_of(",.");
     const bool has_unit =
         IsEuroAmount(text, number) ||
-        std::ranges::any_of(std::array{"m²", " m²", "\u00A0m²", " m^2"},
-                            [&](std::string_view unit) { return after.starts_with(unit); });
+        std::ranges::any_of(
+            std::array{"m²", " m²", "\u00A0m²", " m^2", " m2", " qm", " Quadratmeter"},
+            [&](std::string_view unit) { return after.starts_with(unit); });
     // "4.125,36" can be the first two fields of a row or an array, and "1.234.567" an identifier.
     const bool can_be_fields = number.find('.') == number.rfind('.') &&
                                (before.empty() || std::string_view("\n[(").contains(before.back()));

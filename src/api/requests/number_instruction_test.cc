@@ -76,7 +76,8 @@ TEST(NumberInstructionTest, IsOmittedForOtherNumbersWithAPoint) {
 }
 
 TEST(NumberInstructionTest, StatesBothValuesOfAnAmbiguousAmountOrArea) {
-  for (const char* content : {"Miete: 1.250 €", "€1.250 and €80.50", "Fläche: 1.250 m²"}) {
+  for (const char* content :
+       {"Miete: 1.250 €", "€1.250 and €80.50", "Fläche: 1.250 m²", "1.250 qm"}) {
     const ChatMessage message{.role = "user", .content = content};
     EXPECT_EQ(
         AddNumberInstruction({.format_instruction = R"({"type":"number"})"}, {&message, 1})

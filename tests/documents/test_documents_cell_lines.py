@@ -58,6 +58,11 @@ def test_deleted_amount_has_no_row_of_its_own():
     assert "$950" in convert(build_html_row(cells))["text"].splitlines()[0]
 
 
+def test_edited_amount_keeps_the_row_of_its_item():
+    cells = [["Rent", "Heat"], ["$900", "<del>$50</del><ins>$60</ins>"]]
+    assert convert(build_html_row(cells))["text"].startswith("| Rent | $900 |\n| Heat |")
+
+
 def test_nested_bullets_are_indented():
     expected = "• Heating\n• For a fee:\n  • Cleaning\n    • Weekly\n• Parking"
     levels = "".join(build_level(index, "bullet", "•") for index in range(3))

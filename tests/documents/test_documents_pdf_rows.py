@@ -334,6 +334,17 @@ def test_wrapped_remarks_of_a_scan_stay_in_their_rows():
     assert "without a label" not in str(document["warnings"])
 
 
+def test_remarks_in_lower_case_of_a_scan_stay_in_their_rows():
+    remarks = [
+        "Remarks",
+        "due on the first day",
+        "billed by the supplier.",
+        "shared with the office",
+    ]
+    cells = [(72, 700, ["Item", *CHARGES[0]]), (172, 700, ["Amount", *CHARGES[1]])]
+    assert "| Heat | $80 | billed by" in scan_cells([*cells, (330, 700, remarks)])["text"]
+
+
 def test_scanned_title_page_keeps_its_lines():
     lines = ["LEASE AGREEMENT", "Between:", "Acme Holdings Ltd"]
     lines += ["And:", "Jane Roe", "Dated:", "First of May"]

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from comparison.test_page_layout import compare_contents
 from document_support import (
     build_docx,
     build_paragraph,
@@ -275,3 +276,11 @@ def test_scanned_sentences_that_end_with_the_rows_of_a_table_are_not_interleaved
     text = scan_cells(cells)["text"]
     assert "| Heat | $80 |" in text
     check_known_issue(" ".join(lines) in " ".join(text.split()), text)
+
+
+@mark_known_issue("a cell with one amount is no list, so the two files have different rows")
+def test_amount_that_becomes_a_word_is_the_only_change(tmp_path):
+    files = [build_docx_row([["Rent", "Heat"], ["$900", value]]) for value in ("$50", "Included")]
+    changes = [(item["old_text"], item["new_text"]) for item in compare_contents(tmp_path, *files)]
+    assert "Included" in str(changes)
+    check_known_issue(changes == [("$50", "Included")], changes)

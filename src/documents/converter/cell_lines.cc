@@ -17,6 +17,16 @@ namespace {
 
 constexpr size_t kMaxUnwrappedBytes = 40;  // A longer line can take several on the page.
 
+// Returns `line` without its deleted text and its marks.
+std::string GetCurrentText(std::string line) {
+  const std::string codes = MarkText(Mark::kDeleted, "x");
+  for (size_t begin = line.find(codes.front()); begin != std::string::npos;
+       begin = line.find(codes.front(), begin)) {
+    line.erase(begin, std::min(line.find(codes.back(), begin), line.size()) - begin + 1);
+  }
+  return JoinLines(RemoveMarks(std::move(line)));
+}
+
 struct CellLines {
   std::vector<std::string> lines;
   size_t used_count = 0;  // Excludes the empty lines at the end.
@@ -37,8 +47,8 @@ struct CellLines {
     static const std::regex kAmount(
         R"([-(]?(?:(?:\$|€|£|¥|[A-Z]{3}) ?)?[-(]?\d(?:[\d,.' ]*\d)?\)?(?: ?(?:%|€|[a-z]+|[A-Z]{3}))?)");
     const size_t amount_count = std::ranges::count_if(lines, [](const std::string& line) {
-      return line.size() <= kMaxUnwrappedBytes && !HasMark(Mark::kDeleted, line) &&
-             std::regex_match(JoinLines(RemoveMarks(line)), kAmount);
+      const std::string text = GetCurrentText(line);
+      return text.size() <= kMaxUnwrappedBytes && std::regex_match(text, kAmount);
     });
     const size_t text_count = lines.size() - std::ranges::count(lines, "");
     return amount_count >= 2 && 2 * amount_count > text_count;
@@ -60,7 +70,7 @@ struct CellLines {
   bool ListsAmountsOfOneUnit() const {
     std::set<std::string> units;
     for (const std::string& line : lines) {
-      std::string unit = RemoveMarks(line);
+      std::string unit = GetCurrentText(line);
       const auto is_number_part = [](char code) {
         return std::string_view("0123456789,.'-() ").contains(code);
       };

@@ -265,6 +265,13 @@ std::vector<TextLine> OrderColumns(std::span<const TextRow> rows,
 // remarks of a table start again in each row.
 bool DoSentencesSpanRows(std::span<const TextRow> prose_lines,
                          std::span<const TextRow> table_rows) {
+  // A heading, and most remarks, leave room for the next line's first word.
+  const double width = GetBounds(prose_lines).GetWidth();
+  const auto is_unwrapped = [&](const TextRow& line, const TextRow& next) {
+    return !line.back().text.ends_with('.') &&
+           GetBounds(line).GetWidth() + next[0].box.GetWidth() + next[0].font_size < width;
+  };
+  if (std::ranges::adjacent_find(prose_lines, is_unwrapped) != prose_lines.end()) return false;
   size_t compared_count = 0, spanned_count = 0;
   for (size_t index = 1; index < table_rows.size(); ++index) {
     const auto find_next_line = [&](const TextRow& row) {

@@ -25,7 +25,10 @@ int CountCoveringRounds(const RegistryEntries& version_entries, const wire::Tabl
                             version.documents_hash() == scope.documents_hash() &&
                             version.max_prompt_token_count() >= scope.max_prompt_token_count() &&
                             version.max_slice_count() >= scope.max_slice_count();
-  return covers_scope ? version.round_count() : 0;
+  if (!covers_scope) return 0;
+  // The last round is repeated from its stored results, which adds the scores of the conditions.
+  return version.scores_conditions() ? version.round_count()
+                                     : std::min(version.round_count(), kCalibrationRoundCount - 1);
 }
 
 // Returns a selector with the node's encoder, whose threads have the caller's priority.
@@ -214,6 +217,7 @@ std::optional<ChangeRegistryCall> SelfCalibration::BuildPublication() const {
   }
   wire::TableVersion version = scope_;
   version.set_round_count(latest->round_count);
+  version.set_scores_conditions(true);
   const auto build_change = [latest, version, version_key = key_prefix_ + kTableVersionKey](
                                 const RegistryReader& read_registry) {
     RegistryChange change;

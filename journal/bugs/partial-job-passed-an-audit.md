@@ -9,7 +9,10 @@ After that pass only one job in 32 was audited. Also, no job was sampled while t
 
 **Wrong guesses.** That the record's deletion erased the repetition's inputs while flex work was paused: the pause holds only a source's own transfers, and 16 runs with one-token answers passed.
 
-**Runs that did not reproduce it.** 18 on the busy host or with intermittent load, 15 with a starved worker, and about 15 with constant load. The worker mostly had the last slice, which has no result before its token.
+**Runs that did not reproduce it.** About 65, with intermittent or constant load or a starved worker. The worker mostly had the last slice, which has no result before its token, or ended its slice late.
+
+**Reproduction.** A slow worker gets the first slice. It is starved, and the client leaves after 2 s. In one of three runs the faulty worker passed, and was not excluded after 9 jobs. With the fix, each of 9 runs excluded it at its first or second job.
+The lead's run kept no log, so that it had this cause is inferred.
 
 **Cost.** One more repetition after each job that ends early.
 

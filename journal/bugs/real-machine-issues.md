@@ -12,3 +12,8 @@ Each test on real nodes failed with a planted bug: a cache limit that was 1 GiB 
 because simulated control messages do not queue behind each other's transmission.
 
 One suspect of the pause, the list of spans for a new scheduler, [has left the control lane](prompts-and-settings-delay-tokens.md).
+
+## Growth during backups
+
+A node [once grew by 730 MB](../online-backup.md) over two backups of 200,000 records, beside 25 streams. On three idle nodes with 60,020 records of 100 tokens, the answering node's anonymous memory peaked at 59 MB in the first backup and 62 MB in the second, from 40 MB.
+The others stayed at 40 MB. So a backup keeps no memory for each record. The streams' cached contexts, which fill the budget by design, would explain the earlier growth. That run's budget was not recorded, and it was not repeated.

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from known_issues import check_known_issue, mark_known_issue
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from recovery.test_simulated_office import SIMULATOR_PATH, run_scenario
 
 
@@ -32,6 +32,47 @@ def test_admitted_request_is_answered_after_a_link_falls_to_20_mbit():
     check_known_issue(metrics["busy"] == 0, metrics)
 
 
+@mark_known_issue("an idle cluster admits a request whose prediction leaves no margin")
+def test_admitted_request_is_answered_by_processors_that_are_7_percent_slower():
+    commands = [
+        "cluster office",
+        "wait 5",
+        *(f"cpu n{index} share=0.93 is_measured=0" for index in range(6)),
+        "request alice tokens=3000 answer=1 deadline_s=2.6",
+    ]
+    is_refused_at_once = run_scenario(*commands, "wait 0.5")["busy"] == 1
+    metrics = run_scenario(*commands, "await alice event=end")
+    check_known_issue(is_refused_at_once or metrics["busy"] == 0, metrics)
+
+
+@mark_known_issue("a prediction omits the time in which a stored context is read")
+def test_admitted_request_is_answered_from_a_slow_disk():
+    def run_request(*commands):
+        return run_scenario(
+            "cluster office",
+            "prefill document principal=alice tokens=12000 is_stored=1 gateway=n1",
+            "wait 60",
+            *(f"{verb} n{index}" for verb in ("crash", "start") for index in range(6)),
+            "wait 20",
+            "offer_context n1",
+            "wait 5",
+            *commands,
+            "request alice tokens=12000 question=20 answer=1",
+            "await alice event=end",
+        )
+
+    assert run_request()["on_time"] == 1
+    metrics = run_request("slow_disk n1")
+    check_known_issue(metrics["busy"] == 0, metrics)
+
+
+@mark_known_issue("a link that slows down during a survey resembles a shared channel")
+def test_survey_finds_only_the_nodes_of_a_channel():
+    output = run_disabled_test("zones_test", "EverySurveyFindsTheChannel")
+    check_known_issue("surveys have wrong zones" not in output, output)
+    assert "PASSED  ] 1 test" in output
+
+
 @mark_known_issue("a task cannot move, so a slow first slice restarts the whole prompt")
 def test_late_slowdown_does_not_double_a_prefill_of_37_s():
     metrics = run_scenario(
@@ -58,7 +99,9 @@ def test_two_floors_with_a_slow_uplink_answer_5000_requests_an_hour():
     check_known_issue(metrics["on_time"] >= 38, metrics)
 
 
-@mark_known_issue("no node reports that relayed chunks wait in a parent's queue", is_strict=False)
+@mark_known_issue(
+    "no node reports that chunks wait at a parent or on a shared link", is_strict=False
+)
 def test_overloaded_workers_report_no_stall(tmp_path):
     path = tmp_path / "overload.scenario"
     commands = [

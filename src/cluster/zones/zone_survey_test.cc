@@ -65,5 +65,10 @@ TEST(ZoneSurveyTest, FindsAChannelDespiteVaryingRates) {
   EXPECT_LE(CountWrongSurveys({"4", "5"}), kOfficeCount / 6);
 }
 
+// tests/known_bugs/test_known_planning.py runs it.
+TEST(ZoneSurveyTest, DISABLED_EverySurveyFindsTheChannel) {
+  EXPECT_EQ(CountWrongSurveys({"4", "5"}), 0) << "surveys have wrong zones";
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -68,6 +68,8 @@ ClusterProfile BuildProfile(const Command& command) {
 }
 
 // The shares are those of the 8B model's selection steps.
+const std::string kStoredContextKey = std::string(kStoredContextKeyPrefix) + "document";
+
 std::vector<PromptVariant> ListPassageVariants(int token_count) {
   std::vector<PromptVariant> variants;
   for (const int percent : {25, 12, 8}) {
@@ -157,7 +159,9 @@ class ScenarioRunner {
     header.set_cache_scope(command.GetText("group"));
     std::vector<TokenId> tokens(command.GetInteger("tokens", 1600), 1);
     if (command.verb == "prefill") {
-      return clients_.StartClient(command.name, gateway, PrefillCall{tokens, header.principal()});
+      PrefillCall prefill{tokens, header.principal()};
+      if (command.GetInteger("is_stored", 0) != 0) prefill.context_tags = {kStoredContextKey};
+      return clients_.StartClient(command.name, gateway, std::move(prefill));
     }
     tokens.resize(tokens.size() + command.GetInteger("question", 0), 2 + question_index);
     header.mutable_prompt_tokens()->Assign(tokens.begin(), tokens.end());
@@ -247,6 +251,11 @@ class ScenarioRunner {
       cluster_.GetNetwork().SetLink(index,
                                     {rate, cluster_.GetNode(index).ordinary_link.max_jitter});
       post_measurement(LinkRatesMeasured{rate, rate});
+    } else if (command.verb == "slow_disk") {
+      cluster_.GetNode(index).disk->SetSlow(true);
+    } else if (command.verb == "offer_context") {
+      cluster_.StartCall(index, SelectStoredContextsCall{std::set{kStoredContextKey}},
+                         [](const auto&) {});
     } else if (command.verb == "corrupt") {
       CorruptTokens(GetNodeId(index));
     } else {

@@ -19,7 +19,10 @@
 //                [store=1]                    With 0, its spans are never saved to disk.
 //                [is_flex=0]
 //                [selects_passages=0]         With 1, it reads 25%, 12% or 8% of its tokens.
-//   prefill NAME ...                          The same document without a question.
+//   prefill NAME ...                          The same document without a question. With
+//                                             is_stored=1, its gateway stores the context.
+//   offer_context NODE                        The node offers its stored context to requests.
+//   slow_disk NODE                            See FakeDisk::SetSlow.
 //   traffic PREFIX count= interval_s= [is_random=0] ...  Requests of different people, not traced.
 //   close NAME, resume NAME [gateway=]
 //   wait SECONDS

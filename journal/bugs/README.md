@@ -574,7 +574,6 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A question over a matter omitted words and files silently](search-omitted-words-and-files.md)
 - [The quotations of an answer by sections were not checked](section-answer-had-unchecked-quotations.md)
 - [An archive of release 0.3.0 lacked an edited table, and nothing said so](released-archive-lacked-a-table-silently.md)
-- [`up --restore` was ready before the records had their copies](restored-cluster-was-ready-too-early.md)
 - [During an upgrade, complete lists lacked confirmed files](upgraded-node-missed-uploads.md)
 - [The ZIP code 07102 became 0](leading-zero-ended-a-number.md)
 - [A minus sign that did not touch its number was ignored](loss-was-confirmed-as-a-profit.md)
@@ -595,3 +594,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The page of a removed node stranded its question and files](removed-node-stranded-a-question.md)
 - [Editing a table dropped verdicts, and offered a private table no files](table-edit-dropped-verdicts.md)
 - [A Word file's text boxes and drawn lines were read without their positions](word-positions-were-ignored.md)
+- [A list of files got 503 after its stores had returned](list-failed-after-its-stores-returned.md)

@@ -14,6 +14,7 @@ An unordered write would need one transfer too, but could take effect after its 
 
 **Cost.** If a majority's disks hang, such a change fails after 40 s instead of 4. That of a crashed proposer is completed by the next change, or after 40 s. Nodes of 0.3.0 fetch the entries a second time.
 
-**Limit.** The decision must reach a majority within 40 s, which for 500 KB and six machines needs about 0.5 Mbit/s. Other nodes' ordered changes still preempt it.
+**Still open.** The decision must reach a majority within 40 s. On three links of 0.5 Mbit/s, 500 KB took 30 to 40 s on a loaded host, twice its time on the wire, and 1 of 8 runs got 503.
+In 2 of 10 more, the nodes lost each other before the change, probably under their link probes. Other nodes' ordered changes still preempt it.
 
-**Tests.** `test_large_setting_is_stored_over_slow_links`, formerly an expected failure, and `LargeDecisionOutlastsTheLeaseOfItsProposerAndIsSentOnce`.
+**Tests.** `test_large_setting_is_stored_although_its_transfer_outlasts_a_lease`, at 1.5 Mbit/s, and `LargeDecisionOutlastsTheLeaseOfItsProposerAndIsSentOnce`. The test at 0.5 Mbit/s stays an expected failure, which now mostly passes.

@@ -87,10 +87,12 @@ Result<int64_t> CopyPages(BackupClient& client, ArchiveWriter& writer,
 
 // Returns the number of records.
 Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer, BackupFileCollector& files,
-                            const fs::path& previous_path, const Passphrase& passphrase) {
+                            const fs::path& previous_path, const Passphrase& passphrase,
+                            bool has_earlier_release) {
   wire::ArchiveEntry cluster_entry;
   wire::ArchivedCluster& cluster = *cluster_entry.mutable_cluster();
   cluster.set_release(SEQSPLIT_VERSION);
+  cluster.set_has_earlier_release(has_earlier_release);
   cluster.set_started_unix_ms(std::chrono::system_clock::now().time_since_epoch() /
                               std::chrono::milliseconds(1));
   SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
@@ -127,12 +129,23 @@ void ReportBackup(BackupClient& client, int64_t record_count, const BackupLocati
              reply.error().message);
 }
 
+// A node of release 0.3.0 reports only its peers' releases, and only of those that it has reached.
+bool HasEarlierRelease(const ClusterEndpoints& endpoints) {
+  using nlohmann::json;
+  const json status = ReadClusterStatus(endpoints).value_or(json::object());
+  const json offers = status.value("/protocol/nodes"_json_pointer, json::object());
+  return status.contains("has_earlier_release") ||
+         std::ranges::any_of(
+             offers, [](const json& offer) { return offer.value("release", "") == "0.3.0"; });
+}
+
 Status WriteBackup(const BackupOptions& options, const Passphrase& passphrase) {
   const auto start_time = steady_clock::now();
   const fs::path& path = options.output_path;
   const std::chrono::seconds retry_timeout(options.retry_timeout_s);
   SEQSPLIT_ASSIGN_OR_RETURN(ClusterEndpoints endpoints, options.client.ResolveEndpoints());
   SEQSPLIT_ASSIGN_OR_RETURN(endpoints.urls, ListFailoverUrls(endpoints, retry_timeout));
+  const bool has_earlier_release = HasEarlierRelease(endpoints);
   BackupClient client(std::move(endpoints), retry_timeout);
   const auto describe_failure = [&](const Error& error) {
     return MakeError(error.code, "{} was not written:\n  {}", path.string(), error.message);
@@ -144,12 +157,18 @@ Status WriteBackup(const BackupOptions& options, const Passphrase& passphrase) {
   if (!location) return describe_failure(location.error());
   SEQSPLIT_ASSIGN_OR_RETURN(ArchiveWriter writer, ArchiveWriter::Create(path, passphrase));
   BackupFileCollector files(client, writer);
-  const Result<int64_t> record_count = CopyCluster(client, writer, files, path, passphrase);
+  const Result<int64_t> record_count =
+      CopyCluster(client, writer, files, path, passphrase, has_earlier_release);
   if (!record_count) return describe_failure(record_count.error());
   SEQSPLIT_ASSIGN_OR_RETURN(const uint64_t byte_count, writer.Commit());
   fmt::print("Wrote {}: {} records, {:.1f} MB in {:.1f} s.\n", path.string(), *record_count,
              static_cast<double>(byte_count) / 1e6,
              std::chrono::duration<double>(steady_clock::now() - start_time).count());
+  if (has_earlier_release) {
+    fmt::print(stderr,
+               "A node runs release 0.3.0, so the archive can lack what was edited meanwhile; "
+               "--verify names that. Take another backup after the upgrade.\n");
+  }
   if (!passphrase) {
     fmt::print(stderr,
                "It is not encrypted, so whoever can read it can read everybody's records; see "

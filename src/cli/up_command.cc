@@ -177,8 +177,7 @@ Result<pid_t> StartProcess(std::vector<std::string> command) {
   _exit(127);
 }
 
-bool IsNodeReady(const LocalNode& node, const std::string& api_key, int node_count,
-                 bool awaits_copies) {
+bool IsNodeReady(const LocalNode& node, const std::string& api_key, int node_count) {
   const ClusterEndpoints endpoints{{node.url}, api_key};
   constexpr std::chrono::seconds kTimeout(2);
   const bool is_healthy =
@@ -191,7 +190,6 @@ bool IsNodeReady(const LocalNode& node, const std::string& api_key, int node_cou
     return peer.value("id", "") == node.id && peer.value("is_draining", false);
   });
   if (!is_healthy && !is_drained) return false;
-  if (awaits_copies && !status->value("/storage/is_restored"_json_pointer, false)) return false;
   return std::ranges::count_if(peers, [](const json& peer) {
            return peer.value("is_reachable", false);
          }) >= node_count;
@@ -239,8 +237,7 @@ std::string DescribeExit(int wait_status) {
 
 // Returns once one of `signals` other than SIGCHLD arrives, or fails if the start does.
 Status SuperviseNodes(std::vector<LocalNode>& nodes, const sigset_t& signals,
-                      const std::string& api_key, bool awaits_copies,
-                      const std::function<Status()>& on_ready) {
+                      const std::string& api_key, const std::function<Status()>& on_ready) {
   for (bool is_ready = false;;) {
     const timespec timeout = is_ready ? timespec{3600, 0} : timespec{0, 50'000'000};
     const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
@@ -260,7 +257,7 @@ Status SuperviseNodes(std::vector<LocalNode>& nodes, const sigset_t& signals,
       fmt::print(stderr, "{} has exited {} and is not restarted.\n", node.id, cause);
     }
     if (!is_ready && std::ranges::all_of(nodes, [&](const LocalNode& node) {
-          return IsNodeReady(node, api_key, nodes.size(), awaits_copies);
+          return IsNodeReady(node, api_key, nodes.size());
         })) {
       SEQSPLIT_RETURN_IF_ERROR(on_ready());
       is_ready = true;
@@ -376,8 +373,7 @@ Status RunCluster(UpOptions options) {
   for (LocalNode& node : nodes) {
     SEQSPLIT_ASSIGN_OR_RETURN(node.process_id, StartProcess(node.command));
   }
-  const bool awaits_copies = !options.restore.paths.empty() && nodes.size() > 1;
-  Status status = SuperviseNodes(nodes, signals, api_key, awaits_copies, [&]() -> Status {
+  Status status = SuperviseNodes(nodes, signals, api_key, [&]() -> Status {
     const ClusterEndpoints endpoints{{nodes.front().url}, api_key};
     if (const Result<json> holder = RequestJson(endpoints, {.path = "/v1/me"});
         !holder && holder.error().code == ErrorCode::kUnauthenticated) {

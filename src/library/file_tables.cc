@@ -247,6 +247,7 @@ std::optional<int64_t> FileTables::FindDeletedFileTime(const std::string& owner_
 
 Result<std::shared_ptr<const FileTable>> FileTables::LoadCompleteTable(
     const std::string& owner_id) {
+  const Clock::time_point start_time = Clock::now();
   while (true) {
     SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles files, LoadTable(owner_id));
     if (files.is_complete) return files.table;
@@ -256,7 +257,10 @@ Result<std::shared_ptr<const FileTable>> FileTables::LoadCompleteTable(
     if (owner == owners_.end()) return MakeUnreachableFileError();
     const std::optional<Clock::time_point> since_time = owner->second->incomplete_since_time;
     if (!since_time) continue;
-    if (Clock::now() >= *since_time + kCompletionTimeout) return MakeUnreachableFileError();
+    // The stores can have returned since an earlier list.
+    if (Clock::now() >= *since_time + kCompletionTimeout &&
+        owner->second->reload_time >= start_time)
+      return MakeUnreachableFileError();
     owner->second->needs_reload = true;
   }
 }

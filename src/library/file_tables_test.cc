@@ -27,6 +27,8 @@ class FakeClusterService final : public ClusterService {
   bool IsHandoverDue() const override { return false; }
   std::shared_ptr<const ClusterSettings> GetSettings() const override { return nullptr; }
 
+  void SetMissingNodes(std::vector<NodeId> nodes) { listed_.missing_nodes = std::move(nodes); }
+
  private:
   RecordsListed listed_;
 };
@@ -43,6 +45,16 @@ TEST(FileTablesTest, PersonalTableWithAnObsoleteFileOutlastsTheHoldOfABackup) {
   ASSERT_TRUE(tables.LoadTable("ann"));
   tables.DropUnusedTables({}, std::chrono::steady_clock::now() + std::chrono::minutes(16));
   EXPECT_THAT(tables.ListOwnersWithObsoleteFiles(), testing::ElementsAre("ann"));
+}
+
+TEST(FileTablesTest, ListIsCompleteAsSoonAsTheStoresHaveReturned) {
+  FakeClusterService service;
+  ClusterClient client(service);
+  FileTables tables(client);
+  service.SetMissingNodes({"1", "2"});
+  EXPECT_FALSE(tables.LoadCompleteTable("ann"));
+  service.SetMissingNodes({});
+  EXPECT_TRUE(tables.LoadCompleteTable("ann"));
 }
 
 }  // namespace

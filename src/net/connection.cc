@@ -87,7 +87,11 @@ void Connection::ThrowRejection(const std::string& address, const std::string& p
   const auto is_proved = [&](const std::string& token) {
     return HasPeerProof(peer_hello_.successor_proofs(), token);
   };
-  if (std::ranges::any_of(trust.successor_tokens, is_proved)) {
+  // A restore creates a new key, and a successor can only be at the address of a known member.
+  const bool can_be_joining =
+      !trust.earlier_release_keys.empty() && (!trust.earlier_release_keys.contains(peer) ||
+                                              HasListedKey(trust.earlier_release_keys, peer));
+  if (!can_be_joining && std::ranges::any_of(trust.successor_tokens, is_proved)) {
     throw ReportedRejectionError(message, is_proved(trust.successor_tokens.back())
                                               ? PeerEvent::kSuccessorProved
                                               : PeerEvent::kSuccessorClaimed);

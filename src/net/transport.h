@@ -60,6 +60,10 @@ struct PeerTrust {
   // By cluster ID, the `successor_tokens` of the clusters that this one was restored from. Their
   // nodes are rejected. Those under ID 0 are proved to every peer that has a wrong secret.
   std::map<uint64_t, std::vector<std::string>> predecessor_tokens;
+  // Release 0.3.0 listed a cluster as its own predecessor in a merge of its own data, and a joining
+  // node of that release proves the token until it has learned the cluster's ID. Such a cluster has
+  // each member here, with its announced key if it runs that release, and otherwise an empty one.
+  std::map<std::string, std::string> earlier_release_keys;
   bool has_lease = false;                   // The secrets and keys are then those of a majority.
   uint32_t activated_protocol_version = 0;  // A peer with only earlier ones is rejected.
   // Of this node's role, by enrolment ID. Only they authenticate a worker node's connections.

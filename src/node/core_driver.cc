@@ -23,15 +23,6 @@ constexpr Duration kCutOffTimeout = std::chrono::milliseconds(500);
 // A removed machine can claim to be a successor, so that stops only a node without a majority.
 constexpr Duration kSuccessorClaimTimeout = std::chrono::seconds(10);
 
-// Release 0.3.0 listed the cluster as its own predecessor in a merge of its own data, and a joining
-// node of that release proves the token until it has learned the cluster's ID.
-bool CanProveOwnToken(const PeerTrust& trust, const std::vector<wire::Member>& members,
-                      const NodeId& peer) {
-  const auto member = std::ranges::find(members, peer, &wire::Member::node_id);
-  return trust.predecessor_tokens.contains(trust.cluster_id) &&
-         (member == members.end() || member->number_rule_version() == 0);
-}
-
 }  // namespace
 
 CoreDriver::CoreDriver(Dependencies dependencies, CoreSettings core_settings,
@@ -148,6 +139,12 @@ void CoreDriver::SynchronizeMembers() {
     trust.predecessor_tokens =
         ParsePredecessorTokens(core_.ListRegistryEntries(std::string(kPredecessorKeyPrefix)));
   }
+  if (trust.predecessor_tokens.contains(trust.cluster_id)) {
+    for (const wire::Member& member : membership.ListMembers()) {
+      trust.earlier_release_keys[member.node_id()] =
+          member.number_rule_version() == 0 ? member.key_fingerprint() : "";
+    }
+  }
   trust.activated_protocol_version = ReadActivatedProtocolVersion(core_);
   for (const auto& [id, enrolment] :
        ParseEnrolments(core_.ListRegistryEntries(std::string(kEnrolmentKeyPrefix)))) {
@@ -188,7 +185,6 @@ void CoreDriver::HandlePeerEvent(const NodeId& peer, PeerEvent event) {
       if (excluding_nodes_.insert(peer).second) ReportPeerIdentities();
       return;
     case PeerEvent::kSuccessorProved:
-      if (CanProveOwnToken(trust_, core_.GetMembership().ListMembers(), peer)) return;
       has_successor_ = true;
       // The exit follows later, and no request may be answered until then.
       if (excluding_nodes_.insert(peer).second) ReportPeerIdentities();

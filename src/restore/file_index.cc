@@ -88,7 +88,7 @@ std::set<std::string> FileIndex::ListLostVersionWarnings(
     const wire::ArchivedCluster& cluster, std::span<const wire::CatalogEntry> entries,
     size_t input_index) {
   std::set<std::string> warnings;
-  if (cluster.release() != "0.3.0") return warnings;
+  if (cluster.release() != "0.3.0" && !cluster.has_earlier_release()) return warnings;
   const auto get_object_key = [](const Blob& blob) {
     return blob.description + (blob.internal_file ? blob.internal_file->purpose : "");
   };
@@ -103,10 +103,14 @@ std::set<std::string> FileIndex::ListLostVersionWarnings(
   }
   for (const wire::CatalogEntry& entry : entries) {
     if (!IsBlobMarker(entry)) continue;
-    const Blob& blob = blobs_.at(entry.key());
-    if (!blob.is_deleted || blob.has_certain_marker ||
-        (!blob.input_indices.contains(input_index) &&
-         entry.record_created_unix_ms() < cluster.started_unix_ms()))
+    Blob& blob = blobs_.at(entry.key());
+    // A later release names a successor, but a backup by 0.3.0 has no hold that keeps the blob.
+    const bool is_lost = blob.is_deleted
+                             ? !blob.has_certain_marker
+                             : ParseSuccessorKey(entry).value_or(entry.key()) != entry.key() &&
+                                   !IsWhole(blob) && !IsReplaced(blob);
+    if (!is_lost || (!blob.input_indices.contains(input_index) &&
+                     entry.record_created_unix_ms() < cluster.started_unix_ms()))
       continue;
     const auto latest = latest_times.find(get_object_key(blob));
     if ((latest != latest_times.end() && latest->second >= get_time(blob)) ||
@@ -114,8 +118,8 @@ std::set<std::string> FileIndex::ListLostVersionWarnings(
       continue;
     const std::string owner_id = GetPrincipalOwner(ParseConversationKey(entry.key()).value().first);
     warnings.insert(fmt::format(
-        "Warning: the archive can lack {}, which was edited or deleted while release 0.3.0 wrote "
-        "it. Restore or merge it together with another archive.",
+        "Warning: the archive can lack {}, which was edited or deleted during a backup with "
+        "release 0.3.0. Restore or merge it together with another archive.",
         blob.description.empty() ? "a file, table or checklist of " + owner_id : blob.description));
   }
   return warnings;

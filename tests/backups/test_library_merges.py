@@ -13,7 +13,6 @@ from backups.restore_support import run_refused_restore, stop_nodes
 
 def restore_cluster(start_cluster, name, archive_path, *users):
     cluster = start_cluster("--restore", archive_path, name=name, node_count=2)
-    assert all(node.request_json("/v1/cluster")["storage"]["is_restored"] for node in cluster.nodes)
     cluster.run_command("keys", "confirm", "--all")
     for user in users:
         user.node = cluster.nodes[0]

@@ -13,6 +13,8 @@ from audit_support import list_entries
 from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser
 from local_cluster import run_seqsplit, wait_until
+from operations.test_lost_majority import start_successor
+from records.test_majority import run_only
 from review_support import MatterEditor
 
 from backups.restore_support import stop_nodes
@@ -44,7 +46,8 @@ def write_archive_during_table_edits(cluster, editor, table_ids, path):
     for table_id in table_ids:
         editor.write_table(table_id, "Draft")
     editor.user.upload_file(None, bytes(24 << 20), purpose="seqsplit.data")
-    command = [RELEASED_BINARY_PATH, "backup", "--output", path, "--cluster", cluster.cluster_file]
+    binary_path = cluster.nodes[0].command[0]
+    command = [binary_path, "backup", "--output", path, "--cluster", cluster.cluster_file]
 
     def edit_tables_after_first_page():
         """Returns false if the pause came too late."""
@@ -170,10 +173,13 @@ def test_survivor_erases_no_edited_object(start_released_cluster, start_cluster,
     check_objects()
 
 
+@pytest.mark.parametrize("upgraded_index", [0, 1], ids=["released_editor", "released_backup"])
 def test_archive_names_the_tables_that_edits_erased_from_it(
-    start_released_cluster, start_cluster, tmp_path
+    start_released_cluster, start_cluster, tmp_path, upgraded_index
 ):
     old, editor = start_released_cluster(node_count=2)
+    upgrade_nodes(old, [old.nodes[upgraded_index]])
+    editor.user.node = old.nodes[1]
     path, table_ids = tmp_path / "office.backup", {f"rev_{index}" for index in range(8)}
     write_archive_during_table_edits(old, editor, table_ids, path)
     stop_nodes(old)
@@ -202,3 +208,19 @@ def test_released_node_that_joins_after_its_merge_stops_no_member(start_released
 
 def has_rejection(cluster):
     return "which a restore has replaced" in cluster.log_path.read_text()
+
+
+def test_cluster_that_merged_its_own_archive_stops_for_its_successor(
+    start_released_cluster, create_machine, tmp_path
+):
+    cluster, _ = start_released_cluster(node_count=3)
+    *lost_nodes, survivor = cluster.nodes
+    cluster.run_command("backup", "--output", tmp_path / "archive")
+    cluster.run_command("merge", tmp_path / "archive")
+    survivor.stop(signal.SIGTERM)
+    run_only(cluster, [])
+    start_successor(create_machine("successor"), survivor, replaced_node=survivor)
+    for node in lost_nodes:
+        node.command[0] = local_cluster.BINARY_PATH
+    processes = [cluster.start_node(node, wait_until_ready=False) for node in lost_nodes]
+    wait_until(lambda: all(process.poll() == 1 for process in processes))

@@ -3,16 +3,19 @@
 import os
 
 import pytest
+from local_cluster import wait_until
 from models.test_self_calibration import SETTINGS_PATH
 
-from recovery.test_links import get_node, start_testbed
+from recovery.test_links import get_node, read_link_rates, start_testbed
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-def test_large_setting_is_stored_over_slow_links():
+def test_large_setting_is_stored_although_its_transfer_outlasts_a_lease():
     with start_testbed("random:tiny,positions=1024", 3) as testbed:
+        # The first probes are sized for the fast links, and would saturate the slow ones.
+        wait_until(lambda: min(map(min, read_link_rates(testbed).values())) > 150)
         for index in range(3):
-            testbed.set_link(f"node{index}", rate_mbit=0.5)
+            testbed.set_link(f"node{index}", rate_mbit=1.5)
         documents = [f"{index}. " + "Clause 4711 applies. " * 2700 for index in range(9)]
         body = {"calibration": {"documents": documents}}
         # The client is on the node's host, because a saturated link drops its ARP requests.

@@ -20,7 +20,7 @@ def list_entries(node, **parameters):
 
 
 def wait_for_entries(node, entry_count, **parameters):
-    """No reply waits for the replication of the entry of a read."""
+    """No reply waits for the entry of a read."""
     wait_until(lambda: len(list_entries(node, **parameters)) >= entry_count)
     return list_entries(node, **parameters)
 

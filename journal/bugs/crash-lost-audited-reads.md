@@ -8,13 +8,13 @@
 |---|---|
 | Wait for a majority | A round trip and an fsync before each first token, and no read while the disks hang |
 | `write` on the request's thread, or a shared mapping | Both block on a frozen file system, which would stop every stream of that thread |
-| A file in `/dev/shm` | Never blocks, but a container's restart loses it, and it outlasts the data directory |
-| A thread appends to a file without fsync, and the reply waits for it with a timeout | Chosen |
+| A thread appends to a file in the data directory without fsync, and the reply waits up to 100 ms for it | Built (7465d07d), and replaced. Under `fsfreeze` the first read took 104 ms instead of 3, which broke the promise that no reply waits for the log |
+| `write` to a file in `/dev/shm` | Chosen. It has no disk behind it, and needs no thread |
 
-**Fix.** `AuditSpool`. A node truncates a spool file once a majority has confirmed its entries, repeats a batch that failed, and writes the remaining entries after its start. Readers already dropped duplicates.
+**Fix.** `AuditSpool`. A node removes a spool file once a majority has confirmed its entries, repeats a batch that failed, and writes the remaining files after its start. Readers already dropped duplicates. It reads only files that its own user owns.
 
-**Cost.** A read now waits for a write to the page cache. Medians of 500 downloads, in three alternating runs on a busy host: 4.3, 4.0 and 4.3 ms before, and 4.1, 4.2 and 4.6 ms after. On a file system under `fsfreeze`, the first read took 104 ms and the next nine 3 ms each.
+**Cost.** One write to memory for each entry. The names in the last second's entries of a node that never starts again stay in `/dev/shm` until the machine restarts.
 
-**Limits.** A power loss, or a disk that is lost, full or hung, still loses the last second. Only the first option covers those.
+**Limits.** A crash of the machine, or a container's restart, still loses the last second. Only the first option covers those.
 
 **Test.** `test_reads_just_before_a_crash_are_logged`.

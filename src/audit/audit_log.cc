@@ -19,7 +19,6 @@ constexpr milliseconds kMaintenanceInterval(1000);
 constexpr int kMaintenanceCountPerSave = 5;
 constexpr std::chrono::seconds kPackingRetryInterval(30);
 constexpr std::chrono::minutes kRepeatedReadPeriod(10);
-constexpr size_t kRecoveredBatchEntryCount = 1024;
 constexpr size_t kMaxRecentReadCount = 65'536;
 constexpr int64_t kMaxBatchAgeMs = std::chrono::hours(6) / milliseconds(1);
 constexpr int64_t kMinSegmentCountPerRetention = 64;
@@ -27,12 +26,12 @@ constexpr int64_t kMinSegmentCountPerRetention = 64;
 }  // namespace
 
 AuditLog::AuditLog(ClusterService& service, NodeId node_id, std::string release,
-                   const std::filesystem::path& spool_directory)
+                   const std::filesystem::path& data_directory)
     : service_(service),
       client_(service),
       node_id_(std::move(node_id)),
       release_(std::move(release)),
-      spool_(spool_directory),
+      spool_(data_directory),
       unconfirmed_batches_(BuildRecoveredBatches()),
       writer_thread_(std::bind_front(&AuditLog::WriteQueuedEntries, this)),
       maintenance_thread_(std::bind_front(&AuditLog::RunMaintenance, this)) {}
@@ -58,7 +57,7 @@ void AuditLog::Append(const AuditEvent& event) { QueueEntry(CreateEventEntry(eve
 
 void AuditLog::QueueEntry(AuditEntry entry, NameResolver resolve_names) {
   const std::lock_guard lock(mutex_);
-  last_sequence_number_ = spool_.Append(entry);
+  spool_.Append(entry);
   queue_.emplace_back(std::move(entry), std::move(resolve_names));
   ++unwritten_count_;
   condition_.notify_all();
@@ -96,13 +95,9 @@ Result<AuditPage> AuditLog::ReadPage(AuditQuery query) {
 }
 
 std::deque<AuditLog::UnconfirmedBatch> AuditLog::BuildRecoveredBatches() {
-  const std::vector<AuditEntry> entries = spool_.TakeRecoveredEntries();
   std::deque<UnconfirmedBatch> batches;
-  for (size_t begin = 0; begin < entries.size(); begin += kRecoveredBatchEntryCount) {
-    const size_t end = std::min(begin + kRecoveredBatchEntryCount, entries.size());
-    batches.push_back({.call = {{BuildAuditBatch(std::span(entries).subspan(begin, end - begin))}},
-                       .last_sequence_number = end});
-  }
+  for (const auto& [path, entries] : spool_.RecoverFiles())
+    batches.push_back({.call = {{BuildAuditBatch(entries)}}, .spool_path = path});
   return batches;
 }
 
@@ -113,7 +108,8 @@ Status AuditLog::ConfirmBatches() {
     lock.unlock();
     if (!batch.event.valid()) batch.event = client_.StartCall(batch.call);
     SEQSPLIT_RETURN_IF_ERROR(client_.WaitForEvent(std::move(batch.event)));
-    spool_.ReleaseEntries(batch.last_sequence_number);
+    std::error_code ignored_error;
+    std::filesystem::remove(batch.spool_path, ignored_error);
     lock.lock();
     unconfirmed_batches_.pop_front();
   }
@@ -125,7 +121,7 @@ void AuditLog::WriteQueuedEntries(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     if (!condition_.wait(lock, stop_token, [&] { return !queue_.empty(); })) return;
     auto queued_entries = std::exchange(queue_, {});
-    const uint64_t last_sequence_number = last_sequence_number_;
+    std::filesystem::path spool_path = spool_.FinishFile();
     lock.unlock();
     const Clock::time_point deadline = Clock::now() + kNameResolutionTimeout;
     std::vector<AuditEntry> entries;
@@ -137,7 +133,7 @@ void AuditLog::WriteQueuedEntries(const std::stop_token& stop_token) {
     WriteAuditCall call{{BuildAuditBatch(entries)}};
     std::future<ClientEvent> event = client_.StartCall(call);
     lock.lock();
-    unconfirmed_batches_.push_back({std::move(call), std::move(event), last_sequence_number});
+    unconfirmed_batches_.push_back({std::move(call), std::move(event), std::move(spool_path)});
     lock.unlock();
     unwritten_count_ -= entries.size();
     WaitForInterval(stop_token, kBatchInterval);

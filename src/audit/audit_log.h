@@ -28,19 +28,16 @@ class AuditLog {
 
   // `service` must outlive this object.
   AuditLog(ClusterService& service, NodeId node_id, std::string release,
-           const std::filesystem::path& spool_directory);
+           const std::filesystem::path& data_directory);
   ~AuditLog();
 
   // Returns an entry of this node, with the current time.
   AuditEntry CreateEntry(std::string action) const;
   ClusterClient& GetClient() { return client_; }
 
-  // These two return at once, and a thread writes the entry.
+  // These two put the entry into the spool without waiting for a disk, and a thread writes it.
   void Append(const AuditEvent& event);
   void QueueEntry(AuditEntry entry, NameResolver resolve_names);
-
-  // Returns once the queued entries survive a crash of this process; see AuditSpool::WaitForWrites.
-  void WaitForSpool() { spool_.WaitForWrites(); }
 
   // Saves the usage totals, and returns true while entries are queued. A node that stops polls it.
   bool ContinueFlush();
@@ -57,12 +54,12 @@ class AuditLog {
 
   struct UnconfirmedBatch {
     WriteAuditCall call;
-    std::future<ClientEvent> event;     // Invalid if `call` is not running.
-    uint64_t last_sequence_number = 0;  // In the spool.
+    std::future<ClientEvent> event;  // Invalid if `call` is not running.
+    std::filesystem::path spool_path;
   };
 
   std::deque<UnconfirmedBatch> BuildRecoveredBatches();
-  // Repeats the writes that failed, and releases the others' entries in the spool.
+  // Repeats the writes that failed, and removes the others' spool files.
   Status ConfirmBatches();
   void WriteQueuedEntries(const std::stop_token& stop_token);
   void RunMaintenance(const std::stop_token& stop_token);
@@ -79,11 +76,10 @@ class AuditLog {
   const std::string release_;
   std::atomic<size_t> unwritten_count_ = 0;
   std::atomic<int64_t> cluster_time_ms_ = INT64_MAX;  // As in AuditEntry.
-  AuditSpool spool_;
   std::mutex mutex_;
+  AuditSpool spool_;
   std::condition_variable_any condition_;
   std::vector<std::pair<AuditEntry, NameResolver>> queue_;
-  uint64_t last_sequence_number_ = 0;                 // Of `queue_`.
   std::deque<UnconfirmedBatch> unconfirmed_batches_;  // Oldest first.
   std::unordered_set<size_t> recent_read_hashes_;
   std::deque<std::pair<Clock::time_point, size_t>> recent_reads_;  // Oldest first.

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
-#include <thread>
+#include <optional>
 #include <vector>
 
 #include "audit/audit_entry.h"
@@ -10,54 +8,34 @@
 
 namespace seqsplit {
 
-// Keeps audit entries in local files until a majority has them, so that they survive a crash of the
-// process. The files are not synced. Only its own thread writes them, so a hung disk blocks no
-// caller for longer than one timeout. Thread-safe.
+// Keeps audit entries in files of /dev/shm until a majority has them. They survive a crash of the
+// process, and no write waits for a disk. After a failure, it logs a warning. Not thread-safe.
 class AuditSpool {
  public:
-  // If `directory` is not writable, this logs a warning, and the object stores nothing.
-  explicit AuditSpool(const std::filesystem::path& directory);
-
-  // Returns the entries of earlier processes. Their sequence numbers are 1 to their count.
-  std::vector<AuditEntry> TakeRecoveredEntries() { return std::exchange(recovered_entries_, {}); }
-
-  // Returns at once, with the sequence number of `entry`.
-  uint64_t Append(const AuditEntry& entry);
-
-  // Blocks until the appended entries are written, unless a write has recently timed out.
-  void WaitForWrites();
-
-  // Lets the entries up to `sequence_number` be erased.
-  void ReleaseEntries(uint64_t sequence_number);
-
- private:
-  using Clock = std::chrono::steady_clock;
-
-  // A sequence of results of EncodeAuditEntries, each after its length in 32 bits.
-  struct SpoolFile {
-    PosixFile file;
-    uint64_t byte_count = 0;
-    uint64_t last_sequence_number = 0;
+  struct RecoveredFile {
+    std::filesystem::path path;
+    std::vector<AuditEntry> entries;  // Not empty.
   };
 
-  Status RecoverFiles(const std::filesystem::path& directory);
-  void RunWriter(const std::stop_token& stop_token);
-  Status WriteEntries(std::span<const AuditEntry> entries, uint64_t last_sequence_number);
-  Status TruncateReleasedFiles(uint64_t released_count);
+  // The names of the files start with a random ID, which it stores in `data_directory`.
+  explicit AuditSpool(const std::filesystem::path& data_directory);
 
-  std::vector<AuditEntry> recovered_entries_;
-  // Two files alternate, so that one can be truncated while entries keep arriving.
-  std::vector<SpoolFile> files_;
-  size_t active_index_ = 0;
-  std::mutex mutex_;  // Guards the fields below.
-  std::condition_variable_any work_condition_;
-  std::condition_variable write_condition_;
-  std::vector<AuditEntry> queue_;
-  uint64_t appended_count_ = 0;
-  uint64_t written_count_ = 0;
-  uint64_t released_count_ = 0;
-  Clock::time_point next_wait_time_;
-  std::jthread writer_thread_;
+  // Returns the files that earlier processes have left. The caller removes them.
+  std::vector<RecoveredFile> RecoverFiles() const;
+
+  void Append(const AuditEntry& entry);
+
+  // Returns the file with the entries since the previous call, or an empty path. The caller removes
+  // it.
+  std::filesystem::path FinishFile();
+
+ private:
+  Status WriteEntry(const AuditEntry& entry);
+
+  std::string name_prefix_;        // Empty if the ID cannot be stored.
+  std::optional<PosixFile> file_;  // Length-delimited AuditEntry messages.
+  uint64_t byte_count_ = 0;
+  bool has_failed_ = false;
 };
 
 }  // namespace seqsplit

@@ -155,10 +155,11 @@ def test_reads_just_before_a_crash_are_logged(start_cluster):
     for _ in range(10):
         ana.download_file(file_id)
     node.stop()
-    spool_paths = list(Path(node.data_dir).glob("audit-spool-*"))
+    spool_id = Path(node.data_dir, "audit-spool-id").read_text()
+    spool_paths = list(Path("/dev/shm").glob(f"seqsplit-audit-{spool_id}-*"))
     for path in spool_paths:  # An incomplete last write.
         path.write_bytes(path.read_bytes() + b"\x40\0\0\0\x08")
     cluster.start_node(node)
     assert wait_for_names(ana, "file.download", 10) == 10 * [(None, "a.txt")]
     assert wait_for_names(ana, "file.read") == [(None, "a.txt")]
-    wait_until(lambda: not any(path.stat().st_size for path in spool_paths))
+    wait_until(lambda: not any(path.exists() for path in spool_paths))

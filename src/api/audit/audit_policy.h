@@ -11,7 +11,7 @@ namespace seqsplit {
 enum class AuditKind : uint8_t {
   kNone,        // Only the stored files that the request reads are logged, as for every kind.
   kMatterRead,  // As kRead if the request has the header Seqsplit-Matter, and otherwise as kNone.
-  kRead,        // Replies wait only for the spool. Repeats share it; see AuditLog::RegisterRead.
+  kRead,        // No reply waits for the entry. Repeats share it; see AuditLog::RegisterRead.
   kExport,      // As kRead, but each request has its own entry.
   kFirstPage,   // As kExport if the request has no cursor, and otherwise as kRead.
   kChange,      // An entry precedes the handler, and a successful reply waits for its outcome.

@@ -69,7 +69,6 @@ void LogResourceReads(const RequestContext& context, const std::vector<ResourceR
     SetAuditStatus(200, entry);
     if (log.RegisterRead(entry)) log.QueueEntry(std::move(entry), nullptr);
   }
-  if (!reads.empty()) log.WaitForSpool();
 }
 
 // Returns the owners from which `DELETE /v1/files/{id}` erases the file: each matter that the
@@ -174,7 +173,6 @@ void RequestAudit::LogReads(int status) {
     AuditLog& log = *context_.services.settings.audit_log;
     if (log.RegisterRead(entry) || policy_.kind == AuditKind::kExport)
       log.QueueEntry(std::move(entry), std::move(resolve_names));
-    if (status < 400) log.WaitForSpool();
   }
   if (status < 400) LogResourceReads(context_, reads);
 }

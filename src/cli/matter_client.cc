@@ -18,6 +18,7 @@ constexpr auto kRetryTimeout = 2min;
 constexpr auto kRetryDelay = 250ms;
 constexpr auto kFailedNodeDelay = 10s;
 constexpr auto kProbeInterval = 5s;
+constexpr size_t kLargeBodyBytes = 1 << 20;
 
 ErrorCode ConvertStatus(int status) {
   if (status == 401) return ErrorCode::kUnauthenticated;
@@ -65,6 +66,10 @@ size_t MatterClient::SelectNode() {
 }
 
 Result<json> MatterClient::SendOnce(const std::string& path, HttpClientRequest& request) {
+  // A node limits the time for a body, which concurrent ones on a slow link would all exceed.
+  std::unique_lock body_lock(large_body_mutex_, std::defer_lock);
+  if (request.body.size() >= kLargeBodyBytes) body_lock.lock();
+  request.on_body_sent = [&] { body_lock = {}; };
   const size_t node_index = SelectNode();
   const std::string& url = endpoints_.urls[node_index];
   request.url = url + path;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "cli/cluster_client.h"
 #include "http_client/http_client.h"
@@ -33,7 +34,7 @@ class MatterClient {
   Result<nlohmann::json> SetSource(const std::string& file_id, const nlohmann::json& source);
 
   // Deletes the file if it has no other source, which `is_last` expects. Returns true if the file
-  // is gone. `replacement_id` can be empty.
+  // is gone. `replacement_id` can be empty. Fails with kConflict if that file is gone.
   Result<bool> RemoveSource(const std::string& file_id, const std::string& source_id, bool is_last,
                             const std::string& replacement_id);
 
@@ -47,6 +48,7 @@ class MatterClient {
 
   const ClusterEndpoints endpoints_;
   std::string files_path_;
+  std::mutex large_body_mutex_;  // Held while a large body is being sent.
   std::atomic<size_t> request_count_ = 0;
   std::vector<std::atomic<Clock::time_point>> retry_times_;  // By the index of a failed node.
   std::vector<std::atomic<bool>> is_outdated_;               // By node index.

@@ -23,6 +23,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SyncSource, id, directory, path,
 
 namespace {
 
+constexpr int kMaxAttemptCount = 3;  // Of a pass whose plan another client's change has outdated.
+
 FileVersion ReadFileVersion(const fs::path& path) {
   const auto convert_time = [](const timespec& time) {
     return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec);
@@ -122,6 +124,27 @@ Result<DirectoryScan> ScanDirectory(const fs::path& directory) {
 
 Result<PassResult> DirectorySync::RunPass(const DirectoryScan& earlier_scan) {
   previous_failures_ = std::exchange(state_, {}).failures;
+  SyncPlan plan;
+  for (int attempt = 0; attempt == 0 || (state_.has_conflict && attempt < kMaxAttemptCount);
+       ++attempt) {
+    state_.has_conflict = false;
+    state_.shared_files.clear();  // They point into the previous list.
+    SEQSPLIT_ASSIGN_OR_RETURN(plan, WriteFiles(earlier_scan));
+    SEQSPLIT_RETURN_IF_ERROR(RunJobs("Deleting", plan.removals.size(), [&](size_t index) {
+      return RemoveFile(plan.removals[index]);
+    }));
+  }
+  state_.is_final &= plan.writes.empty() && !state_.has_conflict;
+  ReportKeptFiles(std::move(plan));
+  fmt::print("{} files: {} uploaded, {}{} deleted, {} failed\n", local_file_count_,
+             state_.upload_count,
+             state_.move_count > 0 ? fmt::format("{} moved, ", state_.move_count) : "",
+             state_.deletion_count, state_.failures.size());
+  std::fflush(stdout);
+  return PassResult{state_.failures.size(), state_.is_final};
+}
+
+Result<SyncPlan> DirectorySync::WriteFiles(const DirectoryScan& earlier_scan) {
   SEQSPLIT_ASSIGN_OR_RETURN(SyncPlan plan, BuildPlan(earlier_scan));
   // A moved file can need a conversion, which only the plan after its move has.
   for (int round = 0; round < 2; ++round) {
@@ -134,16 +157,7 @@ Result<PassResult> DirectorySync::RunPass(const DirectoryScan& earlier_scan) {
     // Uploads can take hours, so the deletions follow from a new list and a new scan.
     SEQSPLIT_ASSIGN_OR_RETURN(plan, BuildPlan(earlier_scan));
   }
-  SEQSPLIT_RETURN_IF_ERROR(RunJobs("Deleting", plan.removals.size(),
-                                   [&](size_t index) { return RemoveFile(plan.removals[index]); }));
-  state_.is_final &= plan.writes.empty();
-  ReportKeptFiles(std::move(plan));
-  fmt::print("{} files: {} uploaded, {}{} deleted, {} failed\n", local_file_count_,
-             state_.upload_count,
-             state_.move_count > 0 ? fmt::format("{} moved, ", state_.move_count) : "",
-             state_.deletion_count, state_.failures.size());
-  std::fflush(stdout);
-  return PassResult{state_.failures.size(), state_.is_final};
+  return plan;
 }
 
 Result<SyncPlan> DirectorySync::BuildPlan(const DirectoryScan& earlier_scan) {
@@ -251,12 +265,16 @@ Status DirectorySync::UploadFile(const PlannedWrite& write) {
 
 Status DirectorySync::RemoveFile(const PlannedRemoval& removal) {
   const StoredFile& file = *removal.file;
-  SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
-                            client_.RemoveSource(file.id, file.source->id, file.source_count == 1,
-                                                 removal.replacement_id));
+  const Result<bool> is_deleted = client_.RemoveSource(
+      file.id, file.source->id, file.source_count == 1, removal.replacement_id);
   const std::scoped_lock lock(mutex_);
-  state_.deletion_count += is_deleted;
-  if (!is_deleted && removal.replacement_id != file.id) state_.shared_files.push_back(&file);
+  if (!is_deleted) {
+    if (is_deleted.error().code != ErrorCode::kConflict) return std::unexpected(is_deleted.error());
+    state_.has_conflict = true;
+    return {};
+  }
+  state_.deletion_count += *is_deleted;
+  if (!*is_deleted && removal.replacement_id != file.id) state_.shared_files.push_back(&file);
   return {};
 }
 

@@ -59,9 +59,12 @@ class DirectorySync {
     size_t deletion_count = 0;
     std::map<std::string, std::string> failures;  // Messages by path.
     std::vector<const StoredFile*> shared_files;  // They stay for another source.
+    bool has_conflict = false;  // The replacement of a file was gone at that file's removal.
     bool is_final = true;
   };
 
+  // Returns the plan that remains after the uploads and moves.
+  Result<SyncPlan> WriteFiles(const DirectoryScan& earlier_scan);
   Result<SyncPlan> BuildPlan(const DirectoryScan& earlier_scan);
   LocalFile HashFile(const std::filesystem::path& path, const FileVersion& version);
   Result<std::string> ReadVersion(const std::filesystem::path& path,

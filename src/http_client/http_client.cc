@@ -5,6 +5,7 @@
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <memory>
+#include <utility>
 
 namespace seqsplit {
 namespace {
@@ -31,6 +32,12 @@ struct Transfer {
     long status = 0;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);
     return static_cast<int>(status);
+  }
+
+  curl_off_t GetSentByteCount() const {
+    curl_off_t byte_count = 0;
+    curl_easy_getinfo(handle.get(), CURLINFO_SIZE_UPLOAD_T, &byte_count);
+    return byte_count;
   }
 
   void AddHeader(const std::string& line) {
@@ -88,6 +95,7 @@ CURLcode RunTransfer(Transfer& transfer) {
   curl_multi_add_handle(multi.get(), transfer.handle.get());
   CURLcode code = CURLE_OPERATION_TIMEDOUT;
   int count = 0;
+  std::function<void()> on_body_sent = transfer.request.on_body_sent;
   do {
     curl_multi_poll(multi.get(), nullptr, 0, kPollIntervalMs, nullptr);
     curl_multi_perform(multi.get(), &count);
@@ -95,6 +103,8 @@ CURLcode RunTransfer(Transfer& transfer) {
       code = message->data.result;
       break;
     }
+    if (on_body_sent && transfer.GetSentByteCount() >= std::ssize(transfer.request.body))
+      std::exchange(on_body_sent, nullptr)();
   } while (transfer.request.should_continue(
       std::chrono::floor<std::chrono::milliseconds>(Clock::now() - transfer.last_byte_time)));
   curl_multi_remove_handle(multi.get(), transfer.handle.get());

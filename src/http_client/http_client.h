@@ -30,6 +30,8 @@ struct HttpClientRequest {
   // If set, receives the body of a reply with a 2xx status as it arrives, in place of the reply's
   // `body`. An error ends the request and is its result.
   std::function<Status(int status, std::string_view bytes)> on_body;
+  // If set, runs once the socket has accepted the last byte of `body`.
+  std::function<void()> on_body_sent;
   // Runs about every 20 ms with the time since the last received byte. False ends the request.
   std::function<bool(std::chrono::milliseconds silence)> should_continue =
       [](std::chrono::milliseconds silence) { return silence < std::chrono::seconds(30); };

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import subprocess
 import tempfile
 import threading
 from pathlib import Path
@@ -179,8 +180,8 @@ def compute_legacy_attributes(path):
         link.name for link in Path("/dev/disk/by-uuid").glob("*") if link.stat().st_rdev == device
     ]
     file_system_id = uuids[0] if uuids else os.statvfs(path).f_fsid
-    if file_system_id == 0 or device != Path("/").stat().st_dev:
-        pytest.skip("the file system has no ID, or is not the root file system")
+    if file_system_id == 0:
+        pytest.skip("the file system has no ID")
     identity = f"sync/{machine_id or os.uname().nodename}/{file_system_id}"
     parents = [parent for parent in path.resolve().parents if parent.stat().st_dev == device]
     return {
@@ -189,6 +190,21 @@ def compute_legacy_attributes(path):
         "volume_id": hashlib.sha256(identity.encode()).hexdigest(),
         "mount_point": str(parents[-1]),
     }
+
+
+def is_on_another_drive(path):
+    """Returns whether `path` is on a block device that shares no drive with the root directory."""
+
+    def list_drives(target):
+        command = ["findmnt", "--noheadings", "--nofsroot", "--output=SOURCE", "--target", target]
+        source = subprocess.check_output(command, text=True).split()[-1]
+        if not source.startswith("/dev/"):
+            return set()
+        command = ["lsblk", "--inverse", "--list", "--noheadings", "--output=NAME", source]
+        names = subprocess.run(command, capture_output=True, text=True).stdout.split()
+        return {names[-1] if names else source}
+
+    return bool(list_drives(path) - list_drives("/"))
 
 
 def test_files_of_release_0_3_0_stay_tracked(directory):
@@ -211,9 +227,14 @@ def test_files_of_release_0_3_0_stay_tracked(directory):
     (directory.path / "amended.txt").write_text("Amended")
     (directory.path / "deleted.txt").unlink()
     (directory.path / "moved.txt").rename(directory.path / "new.txt")
-    assert directory.run_sync().stdout == "3 files: 1 uploaded, 1 moved, 3 deleted, 0 failed\n"
-    new_ids = directory.map_paths_to_ids()
-    assert (new_ids["kept.txt"], new_ids["new.txt"]) == (ids["kept.txt"], ids["moved.txt"])
+    result, new_ids = directory.run_sync(), directory.map_paths_to_ids()
+    assert new_ids["kept.txt"] == ids["kept.txt"]
+    if is_on_another_drive(directory.path):  # It can be a clone.
+        assert result.stdout == "3 files: 2 uploaded, 0 deleted, 0 failed\n"
+        assert "kept 4 files whose drive release 0.3.0 did not identify" in result.stderr
+    else:
+        assert result.stdout == "3 files: 1 uploaded, 1 moved, 3 deleted, 0 failed\n"
+        assert new_ids["new.txt"] == ids["moved.txt"]
 
 
 def test_previous_version_that_word_leaves_is_not_synced(directory):

@@ -323,6 +323,7 @@ struct BatchMerged {
 struct RegistryRead {
   RegistryEntries entries;
   int64_t cluster_time_ms = 0;  // Set for a call with requires_lease and no requires_confirmation.
+  int64_t latest_peer_unix_s = 0;  // Likewise; see ClusterView::GetLatestPeerUnixS.
 };
 
 struct AuditRead {

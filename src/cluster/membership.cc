@@ -124,6 +124,7 @@ void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessa
   RecordRoundTrip(sender, peer, message);
   if (peer.report.weights_digest() != report_.weights_digest()) UpdateOwnView();
   CopyReport(peer.report, report_, view_.nodes[sender]);
+  view_.nodes[sender].unix_s = message.unix_s();
   UpdateReachability(sender, peer);
   if (needs_reply) SendHeartbeat(sender, peer);
 }
@@ -340,6 +341,7 @@ void Membership::SendHeartbeat(const NodeId& node, Peer& peer) {
     for (const auto& [id, member] : members_) *message.add_members() = member;
   }
   message.set_sent_us(context_.now.time_since_epoch().count());
+  message.set_unix_s(context_.unix_ms / 1000);
   message.set_echoed_sent_us(peer.sent_us);
   message.set_echoed_incarnation(peer.report.incarnation());
   message.set_echo_delay_us((context_.now - peer.heartbeat_arrival_time).count());

@@ -73,7 +73,8 @@ struct NodeView {
   std::string url;             // Its HTTP API.
   uint64_t sampling_defaults_hash = 0;
   int number_rule_version = 0;
-  NodeId parent;  // Only of a worker node: the storage node that relays all that it sends.
+  int64_t unix_s = 0;  // Its wall clock at its latest heartbeat. 0 if unknown, and for this node.
+  NodeId parent;       // Only of a worker node: the storage node that relays all that it sends.
 
   int thread_count = 1;
   // The rate of int8 operations of its prefills now, after other programs take their share.
@@ -117,6 +118,15 @@ struct ClusterView {
   bool CanConnect(const NodeId& first, const NodeId& second) const {
     return !nodes.at(first).topology.unreachable_peers.contains(second) &&
            !nodes.at(second).topology.unreachable_peers.contains(first);
+  }
+
+  // Returns the latest wall clock of the reachable peers, or 0.
+  int64_t GetLatestPeerUnixS() const {
+    int64_t unix_s = 0;
+    for (const auto& [id, node] : nodes) {
+      if (node.is_reachable) unix_s = std::max(unix_s, node.unix_s);
+    }
+    return unix_s;
   }
 
   bool IsReachable(const NodeId& node) const {

@@ -19,7 +19,7 @@ struct DirectoryAccount {
   AccountAccess access = AccountAccess::kNoGroup;
   bool are_admin_groups_readable = true;  // Set only for a sign-in.
   std::optional<int64_t> end_unix_s;
-  bool is_expired = false;  // `access` is kDisabled only because this clock is past `end_unix_s`.
+  bool is_expired = false;  // `access` is kDisabled only because a clock is past `end_unix_s`.
 
   bool MaySignIn() const { return access >= AccountAccess::kUser; }
 };

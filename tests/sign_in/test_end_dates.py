@@ -5,14 +5,10 @@ import time
 import pytest
 from clock_support import restart_with_clock_offset
 from directory_support import LocalDirectory, get_key_status, sign_in
+from known_issues import poll_until
 from local_cluster import LocalCluster, wait_until
 
 ORPHANS_PATH = "/v1/admin/orphaned_matters"
-
-
-@pytest.fixture(scope="module")
-def offset_path(tmp_path_factory):
-    return tmp_path_factory.mktemp("clock") / "offset"
 
 
 @pytest.fixture(scope="module")
@@ -22,11 +18,22 @@ def directory(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def node(tmp_path_factory, offset_path, directory):
+def cluster(tmp_path_factory, directory):
     with LocalCluster(tmp_path_factory.mktemp("end_dates") / "cluster", node_count=2) as cluster:
-        restart_with_clock_offset(cluster, offset_path)
+        for node in cluster.nodes:
+            restart_with_clock_offset(cluster, cluster.directory / f"{node.id}.offset", [node])
         directory.configure_cluster(cluster)
-        yield cluster.nodes[0]
+        yield cluster
+
+
+@pytest.fixture
+def node(cluster):
+    return cluster.nodes[0]
+
+
+def set_clock_offset(cluster, offset, nodes=None):
+    for node in nodes or cluster.nodes:
+        (cluster.directory / f"{node.id}.offset").write_text(offset)
 
 
 def create_program_key(node, account):
@@ -50,25 +57,55 @@ def test_extension_of_an_expired_account_restores_no_program_key(node, directory
     assert node.request_json(ORPHANS_PATH)["data"] == []
 
 
-def test_program_key_survives_a_clock_jump_past_the_end_date(node, directory, offset_path):
+def test_program_key_survives_a_clock_jump_past_the_end_date(cluster, node, directory):
     account = directory.create_account()
     directory.modify_entry(account.dn, "add", "shadowExpire", str(int(time.time() / 86400) + 9))
     key = create_program_key(node, account)
-    offset_path.write_text("+20d")
+    set_clock_offset(cluster, "+20d")
     wait_until(lambda: get_key_status(node, key) == 401)
-    offset_path.write_text("+0")
+    set_clock_offset(cluster, "+0")
     wait_until(lambda: get_key_status(node, key) == 200)
 
 
-def test_session_from_a_clock_that_was_ahead_ends_with_its_correction(node, directory, offset_path):
+def test_session_from_a_clock_that_was_ahead_ends_with_its_correction(cluster, node, directory):
     account = directory.create_account()
 
     def sign_in_ahead():
         session = sign_in(node, account.username)
         return session["expires_at"] > time.time() + 19 * 86400 and session["api_key"]
 
-    offset_path.write_text("+20d")
+    set_clock_offset(cluster, "+20d")
     token = wait_until(sign_in_ahead)
     assert get_key_status(node, token) == 200
-    offset_path.write_text("+0")
+    set_clock_offset(cluster, "+0")
     wait_until(lambda: get_key_status(node, token) == 401, 10)
+
+
+def test_clock_that_was_ahead_does_not_extend_a_session(cluster, node, directory):
+    account = directory.create_account()
+
+    def sign_in_ahead():
+        session = sign_in(node, account.username)
+        return session["expires_at"] > time.time() + 3600 and session["api_key"]
+
+    directory.configure_cluster(cluster, session_lifetime_s=3)
+    set_clock_offset(cluster, "+2h")
+    token = wait_until(sign_in_ahead)
+    set_clock_offset(cluster, "+0")
+    directory.configure_cluster(cluster)
+    wait_until(lambda: get_key_status(node, token) == 401, 15)
+
+
+def test_one_clock_before_the_end_date_restores_no_program_key(cluster, node, directory):
+    account = directory.create_account()
+    directory.modify_entry(account.dn, "add", "shadowExpire", str(int(time.time() / 86400) + 9))
+    key = create_program_key(node, account)
+    set_clock_offset(cluster, "+20d")
+    wait_until(lambda: get_key_status(node, key) == 401)
+    for late_node in cluster.nodes:  # Either can run the directory sync.
+        set_clock_offset(cluster, "+20d")
+        time.sleep(1.5)  # A node keeps its offset for a second.
+        set_clock_offset(cluster, "+0", [late_node])
+        assert not poll_until(lambda: get_key_status(node, key) == 200, 3)
+    set_clock_offset(cluster, "+0")
+    wait_until(lambda: get_key_status(node, key) == 200)

@@ -198,14 +198,19 @@ Result<RegistryChange> BuildAccountLink(const RegistryReader& read_registry,
 }
 
 AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
-                                    const GroupVisibility& groups,
-                                    std::vector<AccountState> states) {
+                                    const GroupVisibility& groups, std::vector<AccountState> states,
+                                    int64_t peer_unix_s) {
   AccountChanges result{.problems = groups.problems};
   std::vector<AccountState>& absent = result.withheld_revocations;
   for (AccountState& state : states) {
     const Principal& key = state.key;
     const bool is_suspended =
         !ListProgramKeys(read_registry, key, CredentialState::kSuspended).empty();
+    if (is_suspended && state.MaySignIn() &&
+        state.account->end_unix_s.value_or(INT64_MAX) <= peer_unix_s) {
+      state.account->access = AccountAccess::kDisabled;
+      state.account->is_expired = true;
+    }
     if (state.account && !is_suspended)
       state.account->access = RetainUnreadableAccess(state.account->access, key.role, groups);
     state.needs_suspension = NeedsSuspension(read_registry, groups, state);

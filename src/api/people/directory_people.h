@@ -53,9 +53,10 @@ struct AccountChanges {
 };
 
 // `read_registry` has the credentials. An unreadable group takes no access that it can have given.
+// A suspension lasts while `peer_unix_s`, the latest clock of another node, is past the end date.
 AccountChanges SelectAccountChanges(const RegistryReader& read_registry,
-                                    const GroupVisibility& groups,
-                                    std::vector<AccountState> states);
+                                    const GroupVisibility& groups, std::vector<AccountState> states,
+                                    int64_t peer_unix_s);
 
 // Skips a key that is no longer valid.
 RegistryChange BuildAccountChanges(const RegistryReader& read_registry,

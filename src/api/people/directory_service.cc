@@ -50,7 +50,8 @@ Result<std::optional<DirectoryAccount>> FindVisibleAccount(DirectoryClient& clie
 }
 
 // An account whose check fails stays as it is, and stops the check of no other.
-Result<AccountChanges> CompareAccounts(DirectoryClient& client, const RegistryEntries& entries) {
+Result<AccountChanges> CompareAccounts(DirectoryClient& client, const RegistryEntries& entries,
+                                       int64_t peer_unix_s) {
   const RegistryReader read_registry = MakeRegistryReader(entries);
   SEQSPLIT_RETURN_IF_ERROR(client.CheckAccountVisibility());
   GroupVisibility groups;
@@ -71,7 +72,8 @@ Result<AccountChanges> CompareAccounts(DirectoryClient& client, const RegistryEn
     problems.insert(status.error().message);
     std::erase_if(states, [](const AccountState& state) { return state.IsAbsent(); });
   }
-  AccountChanges changes = SelectAccountChanges(read_registry, groups, std::move(states));
+  AccountChanges changes =
+      SelectAccountChanges(read_registry, groups, std::move(states), peer_unix_s);
   changes.problems.merge(problems);
   return changes;
 }
@@ -201,15 +203,18 @@ Awaitable<ApiResult<AccountChanges>> DirectoryService::ReadAccountChanges(
                                              std::string(kCredentialRegistryPrefix),
                                              FormatCurrentKeyRegistryKey("")};
   RegistryEntries entries;
+  int64_t peer_unix_s = 0;
   for (const std::string& prefix : prefixes) {
     const ClientCall call = ReadRegistryCall{prefix};
     SEQSPLIT_ASSIGN_OR_CO_RETURN(RegistryRead registry,
                                  co_await CallCluster<RegistryRead>(cluster_, call));
     std::ranges::move(registry.entries, std::back_inserter(entries));
+    peer_unix_s = registry.latest_peer_unix_s;
   }
   std::optional<AccountChanges> best_changes;  // Of the server with the fewest problems.
   const Operation compare = [&](DirectoryClient& client) -> Status {
-    SEQSPLIT_ASSIGN_OR_RETURN(AccountChanges changes, CompareAccounts(client, entries));
+    SEQSPLIT_ASSIGN_OR_RETURN(AccountChanges changes,
+                              CompareAccounts(client, entries, peer_unix_s));
     if (!best_changes || changes.problems.size() < best_changes->problems.size())
       best_changes = std::move(changes);
     if (best_changes->problems.empty()) return {};

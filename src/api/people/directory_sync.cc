@@ -102,6 +102,7 @@ Awaitable<void> RunDirectorySync(ApiServices& services) {
   std::optional<Clock::time_point> last_sync_time;
   Clock::time_point cleanup_time;
   std::string known_marker;
+  SessionObservations session_observations;
   while (true) {
     timer.expires_after(kPollInterval);
     co_await timer.async_wait(boost::asio::use_awaitable);
@@ -118,6 +119,8 @@ Awaitable<void> RunDirectorySync(ApiServices& services) {
     const auto current_configuration = co_await services.directory->ReadConfiguration();
     if (!current_configuration) continue;
     last_sync_time = Clock::now();
+    // After a failure, the next interval repeats it.
+    std::ignore = co_await EraseExpiredSessions(services.cluster, session_observations);
     const ApiStatus status = co_await SyncAccounts(services, *current_configuration, known_marker);
     if (!status) spdlog::warn("the directory sync failed: {}", status.error().message);
   }

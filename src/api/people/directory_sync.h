@@ -14,7 +14,8 @@ Awaitable<ApiStatus> ApplyAccountChanges(ApiServices& services,
 
 // Applies the directory's changes every sync_interval_s, unless another node has done so since this
 // one last looked. So one node does the work, and another takes over when that one is lost or
-// cannot reach the directory. It also runs ErasePurgedCredentials. Never returns.
+// cannot reach the directory. It also runs ErasePurgedCredentials and EraseExpiredSessions. Never
+// returns.
 Awaitable<void> RunDirectorySync(ApiServices& services);
 
 }  // namespace seqsplit

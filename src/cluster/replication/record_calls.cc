@@ -177,7 +177,8 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
                  },
                  [&](const ReadRegistryCall& call) -> Outcome {
                    return RegistryRead{context_.catalog.ListRegistry(call.key_prefix),
-                                       context_.clock.GetTimeMs()};
+                                       context_.clock.GetTimeMs(),
+                                       context_.view.GetLatestPeerUnixS()};
                  },
                  [](const auto&) -> Outcome { return std::nullopt; }},
       pending.call);

@@ -18,10 +18,17 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr const char* kTemporaryNamePrefix = "seqsplit-merge-";
+constexpr size_t kRandomByteCount = 8;
 constexpr std::chrono::minutes kBatchTimeout(5);
 constexpr std::chrono::seconds kVocabularyTimeout(10);
 constexpr std::chrono::seconds kRetryTimeout(30);
 constexpr std::chrono::milliseconds kRetryDelay(500);
+
+bool IsTemporaryName(const std::string& name) {
+  const std::string_view prefix = kTemporaryNamePrefix;
+  return name.starts_with(prefix) && name.size() == prefix.size() + 2 * kRandomByteCount &&
+         DecodeHex(name.substr(prefix.size()));
+}
 
 // Returns an unused path, and erases the copies that this user's interrupted merges have left. An
 // empty directory can be that of a merge which has yet to lock it.
@@ -31,14 +38,13 @@ fs::path PrepareTemporaryPath() {
   std::error_code ignored;
   for (const fs::path& path : fs::directory_iterator(parent, ignored)) {
     struct stat attributes{};
-    if (path.filename().string().starts_with(kTemporaryNamePrefix) &&
-        lstat(path.c_str(), &attributes) == 0 && S_ISDIR(attributes.st_mode) &&
-        attributes.st_uid == geteuid() && !fs::is_empty(path, ignored) &&
-        DirectoryLock::Acquire(path)) {
+    if (IsTemporaryName(path.filename()) && lstat(path.c_str(), &attributes) == 0 &&
+        S_ISDIR(attributes.st_mode) && attributes.st_uid == geteuid() &&
+        !fs::is_empty(path, ignored) && DirectoryLock::Acquire(path)) {
       EraseTemporaryDirectory(path);
     }
   }
-  return parent / (kTemporaryNamePrefix + EncodeHex(GenerateRandomBytes(8)));
+  return parent / (kTemporaryNamePrefix + EncodeHex(GenerateRandomBytes(kRandomByteCount)));
 }
 
 // A batch is idempotent, so it is repeated after a node's failure.

@@ -299,6 +299,12 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
                             LoadOrGenerateCredential(options.initial_api_key_file, GenerateApiKey));
+  if (restore && HasRevocationMarker(options.initial_api_key_file, HashApiKey(api_key))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} marks the key in --initial-api-key-file as revoked; name another file, or "
+                     "omit the option",
+                     GetRevocationMarkerPath(options.initial_api_key_file).string());
+  }
   std::error_code ignored_error;  // A marker can only be from another cluster.
   fs::remove(GetRevocationMarkerPath(options.initial_api_key_file), ignored_error);
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());

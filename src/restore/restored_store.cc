@@ -90,7 +90,8 @@ class StoreBuilder {
       commands.push_back({.operation = std::move(save)});
     }
     SEQSPLIT_RETURN_IF_ERROR(ExecuteCommands(commands));
-    SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries, BuildMergedEntries(catalog_, batch));
+    SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries,
+                              BuildMergedEntries(catalog_, batch, warnings_));
     for (wire::CatalogEntry& entry : entries) {
       if (entry.kind() == wire::CatalogEntry::CANCELLATION)
         SEQSPLIT_RETURN_IF_ERROR(ClearExceededFinalLength(entry));
@@ -100,7 +101,8 @@ class StoreBuilder {
     return {};
   }
 
-  Result<RestoreSummary> FinishStore(const MergeInputs& inputs, const NewCluster& cluster) {
+  Result<RestoreSummary> FinishStore(MergeInputs& inputs, const NewCluster& cluster) {
+    for (const std::string& warning : warnings_) inputs.ReportWarning(warning);
     for (const wire::RecordMetadata& record : inputs.ListRecordsWithoutCopy()) {
       if (!catalog_.IsErased(record) && !clock_.IsExpired(record))
         summary_.lost_response_ids.push_back(record.response_id());
@@ -173,15 +175,15 @@ class StoreBuilder {
     return {};
   }
 
-  // Returns null if every person whom an initial key created has been purged, or is no admin any
-  // more.
+  // Returns null if every person whom an initial key created has been purged, is no admin any
+  // more, or has a directory account, which a rotation would unlink.
   const Person* FindFirstAdmin(const std::vector<Person>& people) const {
     const Person* first_admin = nullptr;
     int64_t first_version = std::numeric_limits<int64_t>::max();
     for (const Person& person : people) {
       const Principal& key = person.keys.front();
       if (key.role != Role::kAdmin || key.name != kInitialAdminName ||
-          person.keys.back().role != Role::kAdmin)
+          person.keys.back().role != Role::kAdmin || person.keys.back().HasDirectoryAccount())
         continue;
       const int64_t version = catalog_.Find(kRegistry, key.registry_key)->version();
       if (version >= first_version) continue;
@@ -228,6 +230,7 @@ class StoreBuilder {
   Catalog catalog_;
   const RegistryReader read_registry_ = std::bind_front(&Catalog::ListRegistry, &catalog_);
   RestoreSummary summary_;
+  std::vector<std::string> warnings_;
   std::set<std::string> erased_blob_keys_;
 };
 

@@ -1,5 +1,6 @@
 """`seqsplit merge` adds a survivor that is found after a restore to the new cluster."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -153,15 +154,16 @@ def test_merge_continues_after_its_node_is_killed(start_cluster, tmp_path, monke
     stop_nodes(old)
     new = start_cluster("--restore", tmp_path / "archive", name="new")
     # An interrupted merge has left its copy of a store.
-    (tmp_path / "temporary/seqsplit-merge-0/0").mkdir(parents=True)
+    (tmp_path / "temporary/seqsplit-merge-0123456789abcdef/0").mkdir(parents=True)
+    survivor = shutil.copytree(old.directory, tmp_path / "temporary/seqsplit-merge-pc3")
     monkeypatch.setenv("TMPDIR", str(tmp_path / "temporary"))
     with ThreadPoolExecutor(1) as pool:
-        merge = pool.submit(new.run_command, "merge", old.directory)
+        merge = pool.submit(new.run_command, "merge", survivor)
         wait_until(lambda: get_storage_status(new.nodes[0])["record_count"] > 0)
         new.nodes.pop(0).stop()
         merge.result()
     assert list_record_ids(new) == response_ids
-    assert list((tmp_path / "temporary").iterdir()) == []
+    assert list((tmp_path / "temporary").iterdir()) == [survivor]
     wait_until(Path(new.nodes[1].data_dir, vocabulary_name).exists)
 
 

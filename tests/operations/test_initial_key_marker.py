@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from api.test_stated_limits import get_key_status
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, run_seqsplit, wait_until
 from records.test_majority import run_only
 
 from operations.test_copied_stores import save_copy, switch_to_copy
@@ -54,3 +54,17 @@ def test_new_cluster_has_a_key_after_the_revocation_of_the_previous_one(tmp_path
     with LocalCluster(cluster.directory, node_count=2) as cluster:
         keys = ({"api_key": cluster.api_key}, {"api_key": revoked_key})
         assert [get_key_status(cluster.nodes[0], key) for key in keys] == [200, 401]
+
+
+def test_restore_refuses_a_revoked_initial_key(start_cluster, create_machine, tmp_path):
+    cluster, key_path = start_cluster(node_count=2), tmp_path / "admin.key"
+    cluster.run_command("backup", "--output", tmp_path / "archive")
+    cluster.run_command("keys", "rotate", cluster.nodes[0].request_json("/v1/me")["id"])
+    wait_until((cluster.directory / "admin.key.revoked").exists)
+    for name in ("admin.key", "admin.key.revoked"):
+        shutil.copy(cluster.directory / name, tmp_path)
+    command = ["init", *create_machine("restored").flags, "--restore", tmp_path / "archive"]
+    result = run_seqsplit(*command, "--initial-api-key-file", key_path, check=False)
+    assert result.returncode != 0 and "as revoked" in result.stderr
+    assert Path(f"{key_path}.revoked").exists()
+    run_seqsplit(*command)

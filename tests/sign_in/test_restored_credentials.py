@@ -4,7 +4,8 @@ import shutil
 from pathlib import Path
 
 import pytest
-from directory_support import LocalDirectory, get_key_status, sign_in
+from directory_support import ADMINS_DN, LocalDirectory, get_key_status, sign_in
+from library_support import LibraryUser
 from local_cluster import wait_until
 
 
@@ -203,3 +204,74 @@ def test_merge_keeps_the_later_program_keys_of_both_clusters(
     listed_keys = node.request_json("/v1/me/keys", api_key=token)["data"]
     assert {key["id"] for key in listed_keys} == {key["id"] for key in old_keys + new_keys}
     assert {get_key_status(node, key["api_key"]) for key in old_keys + new_keys} == {200}
+
+
+def list_matter_names(node, api_key):
+    matters = node.request_json("/v1/vector_stores", api_key=api_key)["data"]
+    return {matter["name"] for matter in matters}
+
+
+def restore_and_confirm(start_cluster, directory, old_cluster, archive_path):
+    for member in old_cluster.nodes:
+        member.stop()
+    new = start_cluster("--restore", archive_path, name="new", node_count=2)
+    directory.configure_cluster(new)
+    new.run_command("keys", "confirm", "--all")
+    return new
+
+
+def test_restore_keeps_the_account_of_the_first_admin(cluster, start_cluster, directory, tmp_path):
+    node, username = cluster.nodes[0], directory.create_account(group_dn=ADMINS_DN).username
+    second_key = node.request_json("/v1/admin/keys", {"name": "Ben", "admin": True})["api_key"]
+    node.request_json("/v1/vector_stores", {"name": "Acme"})
+    cluster.run_command("people", "link", node.request_json("/v1/me")["id"], username)
+    cluster.run_command("backup", "--output", tmp_path / "archive", "--api-key", second_key)
+    node = restore_and_confirm(start_cluster, directory, cluster, tmp_path / "archive").nodes[0]
+    assert list_matter_names(node, sign_in(node, username)["api_key"]) == {"Acme"}
+
+
+@pytest.mark.parametrize("linking_cluster", ["old", "new"])
+def test_account_with_a_person_in_each_cluster_opens_the_matters_of_both(
+    cluster, start_cluster, directory, tmp_path, linking_cluster
+):
+    username = directory.create_account().username
+    ana = cluster.nodes[0].request_json("/v1/admin/keys", {"name": "Ana"})
+    cluster.nodes[0].request_json("/v1/vector_stores", {"name": "Acme"}, api_key=ana["api_key"])
+    cluster.run_command("backup", "--output", tmp_path / "archive")
+
+    def use_account(target, name):
+        if name == linking_cluster:
+            target.run_command("people", "link", ana["id"], username)
+        session = sign_in(target.nodes[0], username)
+        target.nodes[0].request_json(
+            "/v1/vector_stores", {"name": name}, api_key=session["api_key"]
+        )
+        return session
+
+    old_person_id = use_account(cluster, "old")["person_id"]
+    new = restore_and_confirm(start_cluster, directory, cluster, tmp_path / "archive")
+    node, session = new.nodes[0], use_account(new, "new")
+    result = new.run_command("merge", cluster.directory)
+    assert f"keys rotate {old_person_id} --hand-over-records" in result.stdout + result.stderr
+    new.run_command("merge", cluster.directory)
+    new.run_command("keys", "confirm", "--all", check=False)
+    assert sign_in(node, username)["person_id"] == session["person_id"]
+    assert list_matter_names(node, session["api_key"]) == {"Acme", "old", "new"}
+    assert get_key_status(node, ana["api_key"]) == 401
+    new.run_command("keys", "rotate", old_person_id, "--hand-over-records")
+
+
+def test_later_merge_removes_a_copied_membership(cluster, start_cluster, directory, tmp_path):
+    username = directory.create_account().username
+    ana, ben = LibraryUser(cluster, "Ana"), LibraryUser(cluster, "Ben")
+    matter_id = ben.create_matter()
+    ben.set_member(matter_id, ana, "read")
+    cluster.run_command("backup", "--output", tmp_path / "first")
+    cluster.run_command("people", "link", ana.id, username)
+    cluster.run_command("backup", "--output", tmp_path / "second")
+    ben.set_member(matter_id, ana, None)
+    new = restore_and_confirm(start_cluster, directory, cluster, tmp_path / "first")
+    token = sign_in(new.nodes[0], username)["api_key"]
+    for source, expected_names in ((tmp_path / "second", {"Acme"}), (cluster.directory, set())):
+        new.run_command("merge", source)
+        assert list_matter_names(new.nodes[0], token) == expected_names

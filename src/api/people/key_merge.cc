@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "api/people/account_conflicts.h"
 #include "api/people/credentials.h"
 #include "api/people/people.h"
 #include "cluster/library_keys.h"
@@ -167,7 +168,8 @@ bool MergeKeyEntry(const Catalog& catalog, Principal key, wire::CatalogEntry& en
 
 }  // namespace
 
-Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch) {
+Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch,
+                                            std::vector<std::string>& warnings) {
   Catalog::Entries selected = SelectMergedEntries(catalog, batch);
   MergeCredentialEntries(catalog, selected);
   MergeMatterEntries(catalog, selected);
@@ -227,6 +229,7 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     if (key && IsApiKeyEntry(entry) && !MergeKeyEntry(catalog, *key, entry)) continue;
     entries.Add(std::move(entry));
   }
+  std::ranges::move(ResolveAccountConflicts(catalog, entries), std::back_inserter(warnings));
   return entries;
 }
 

@@ -8,9 +8,10 @@ namespace seqsplit {
 // - A key that `catalog` lacks is disabled, because its revocation can be lost.
 // - A purge also ends the keys and erases the names that only the other side has.
 // - If a later cluster has issued a key to a purged person, the person stays, and only their
-// records
-//   of the earlier clusters are deleted.
+//   records of the earlier clusters are deleted.
+// - ResolveAccountConflicts applies, and its warnings are appended to `warnings`.
 // Fails with kConflict if both sides have API keys, but none in common.
-Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch);
+Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch,
+                                            std::vector<std::string>& warnings);
 
 }  // namespace seqsplit

@@ -34,11 +34,12 @@ Status ParseBatch(const RequestContext& context, wire::MergeBatch& batch) {
 
 // Leaves out the markers of `files`, except those of a deleted review. `kept_files` receives the
 // others.
-Result<Catalog::Entries> BuildEntriesSparingFiles(const std::vector<FileInfo>& files,
-                                                  const std::shared_ptr<KeptFiles>& kept_files,
-                                                  const Catalog& catalog,
-                                                  const wire::MergeBatch& batch) {
-  SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries, BuildMergedEntries(catalog, batch));
+Result<Catalog::Entries> BuildEntriesSparingFiles(
+    const std::vector<FileInfo>& files, const std::shared_ptr<KeptFiles>& kept_files,
+    const std::shared_ptr<std::vector<std::string>>& warnings, const Catalog& catalog,
+    const wire::MergeBatch& batch) {
+  SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries,
+                            BuildMergedEntries(catalog, batch, *warnings));
   for (const FileInfo& file : files) {
     if (!catalog.IsDeleted(FormatStepMarkerKey(file)))
       (*kept_files)[FormatBlobMarkerKey(file)] = file;
@@ -70,8 +71,9 @@ RouteResult MergeBatch(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<std::string> omitted_ids,
                                co_await RunOnLibrary(context, remove_records));
   const auto kept_files = std::make_shared<KeptFiles>();
+  const auto warnings = std::make_shared<std::vector<std::string>>();
   request->build_entries =
-      std::bind_front(BuildEntriesSparingFiles, std::move(ambiguous_files), kept_files);
+      std::bind_front(BuildEntriesSparingFiles, std::move(ambiguous_files), kept_files, warnings);
   const ClientCall call = MergeCall{request};
   SEQSPLIT_ASSIGN_OR_CO_RETURN(BatchMerged merged,
                                co_await CallCluster<BatchMerged>(context.services.cluster, call));
@@ -95,6 +97,7 @@ RouteResult MergeBatch(RequestContext& context) {
   reply["written_count"] = merged.written_count;
   reply["erased_count"] = merged.erased_count;
   reply["conflict_count"] = merged.conflict_count;
+  for (const std::string& warning : *warnings) reply["warnings"].push_back(warning);
   for (const auto& [key, file] : *kept_files) {
     if (const std::string warning = FormatKeptObjectWarning(file); !warning.empty())
       reply["warnings"].push_back(warning);

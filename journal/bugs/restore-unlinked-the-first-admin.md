@@ -1,0 +1,9 @@
+# A restore unlinked the first admin's account
+
+**Found by** the operator's tester. After the restore, that account's sign-in created an empty person.
+
+**Cause.** The restore's admin key replaces the first admin's key, and a rotation unlinks.
+
+**Fix.** If the first admin has an account, the key belongs to a new person.
+
+**Test.** `test_restore_keeps_the_account_of_the_first_admin`.

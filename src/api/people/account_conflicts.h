@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/catalog/catalog.h"
+
+namespace seqsplit {
+
+// Two clusters can have given one directory account to different people. The person in `catalog`
+// keeps it, and joins the other's matters. This appends that, and the revocation and unlinking of
+// the other's key, to `entries`, which are about to be merged. Returns a warning for each account.
+std::vector<std::string> ResolveAccountConflicts(const Catalog& catalog, Catalog::Entries& entries);
+
+}  // namespace seqsplit

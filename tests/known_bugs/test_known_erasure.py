@@ -2,9 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, create_key
 from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until
+from records.test_later_turns import continue_chat, create_turn
+from seqsplit_client import Client
 
 
 @mark_known_issue("the request has no record yet, and names no response that could be checked")
@@ -29,3 +31,16 @@ def test_deletion_of_a_turn_reaches_a_follow_up_without_a_token(start_cluster):
         follow_up.result().close()
     records = node.request_json("/v1/records")["data"]
     check_known_issue(not records or not later_turns["is_complete"], later_turns)
+
+
+@mark_known_issue("no index has it, and a deletion lists only the latest 500 records")
+def test_deletion_of_a_turn_names_an_old_follow_up_with_a_summary(cluster):
+    client = Client([cluster.nodes[0].url], create_key(cluster, "Ana")["api_key"])
+    turn_id, messages = continue_chat(client, [], "The code is 4711.")
+    continue_chat(client, [{"role": "user", "content": "Summary"}, *messages], "Why?")
+    with ThreadPoolExecutor(16) as pool:
+        list(
+            pool.map(lambda index: create_turn(client, str(index), max_output_tokens=1), range(500))
+        )
+    later_turns = client.delete_record(turn_id)["later_turns"]
+    check_known_issue(not later_turns["is_complete"], later_turns)

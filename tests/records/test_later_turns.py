@@ -2,8 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import local_cluster
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, create_key
+from library.test_mixed_releases import RELEASED_BINARY_PATH, upgrade_node
 from library_support import LibraryUser
 from local_cluster import wait_until
 from selenium.webdriver.support.expected_conditions import alert_is_present
@@ -132,6 +134,34 @@ def test_truncated_follow_up_of_a_long_conversation_is_found(client):
     history = [{"role": role, "content": str(index)} for index, role in enumerate(roles)]
     turn_id, messages = continue_chat(client, history, "The code is 4711.")
     follow_up_id, _ = continue_chat(client, messages[2:], "Why?")
+    assert client.delete_record(turn_id)["later_turns"]["uncertain_ids"] == [follow_up_id]
+
+
+def test_follow_up_that_starts_with_a_summary_is_named_as_uncertain(client):
+    turn_id, messages = continue_chat(client, [], "The code is 4711.")
+    summary = [{"role": "user", "content": "Summary"}, {"role": "assistant", "content": "Noted"}]
+    follow_up_id, _ = continue_chat(client, summary + messages, "Why?", seed=1)
+    continue_chat(client, [*summary, messages[0], summary[1]], "Why?", seed=2)
+    for index in range(20):  # The follow-up is then on the second page.
+        create_turn(client, str(index), max_output_tokens=1)
+    assert client.delete_record(turn_id, delete_later_turns=True)["later_turns"] == {
+        "ids": [],
+        "deleted": True,
+        "is_complete": False,
+        "uncertain_ids": [follow_up_id],
+    }
+
+
+@pytest.mark.skipif(not RELEASED_BINARY_PATH, reason="SEQSPLIT_RELEASED_BINARY must be set")
+def test_edited_follow_up_of_release_0_3_0_is_named_as_uncertain(start_cluster, monkeypatch):
+    monkeypatch.setattr(local_cluster, "BINARY_PATH", RELEASED_BINARY_PATH)
+    cluster = start_cluster(node_count=2)
+    client = Client([cluster.nodes[0].url], cluster.api_key)
+    turn_id, messages = continue_chat(client, [], "The code is 4711.")
+    edited_messages = [messages[0], {"role": "assistant", "content": "Edited"}]
+    follow_up_id, _ = continue_chat(client, edited_messages, "Why?")
+    create_turn(client, "Why?", create_turn(client, "The code is 4711."))
+    upgrade_node(cluster, cluster.nodes[0])
     assert client.delete_record(turn_id)["later_turns"]["uncertain_ids"] == [follow_up_id]
 
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <set>
 
@@ -18,6 +19,14 @@ using Clock = PendingCall::Clock;
 constexpr std::chrono::seconds kSearchTimeout(2);
 // Each list takes a round trip to every storage node, and the core polls all that are open.
 constexpr size_t kMaxConcurrentListCount = 6;
+// No index finds a summarized follow-up, or an edited one of release 0.3.0. These bound the search.
+constexpr std::array kRecentPageSizes = {20, 480};
+constexpr int kMaxLegacyReadCount = 100;
+constexpr int64_t kClockToleranceMs = 60'000;
+
+bool HasCommonKey(const std::vector<std::string>& left, const std::vector<std::string>& right) {
+  return std::ranges::find_first_of(left, right) != left.end();
+}
 
 // Finds the records whose prompts contain the record with the ID in the path.
 class LaterTurnSearch {
@@ -29,6 +38,7 @@ class LaterTurnSearch {
   Awaitable<ApiStatus> FindTurns() {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(context_.id));
     keys_ = ComputeTurnKeys(answer);
+    min_unix_ms_ = answer.GetHeader().created_unix_ms() - kClockToleranceMs;
     own_turns_ = answer.GetMetadata().earlier_turns.value_or(EarlierTurns());
     std::vector<std::string> keys = ListTruncatedFirstMessageKeys(answer);
     if (!answer.GetMetadata().rotation_count)
@@ -48,6 +58,34 @@ class LaterTurnSearch {
     ids_.insert(ids_.end(), earlier_ids.begin(), earlier_ids.end());
     co_return status ? CheckIsComplete() : status;
   }
+
+  // Adds the uncertain turns whose first message is none of the conversation's, such as a summary.
+  // Any record can be one, so it needs both the question and the answer.
+  Awaitable<ApiStatus> FindSummarizedTurns() {
+    if (keys_.message_keys.size() < 2) co_return ApiStatus();
+    deadline_ = Clock::now() + kSearchTimeout;
+    ListRecordsCall call = BuildListCall(/*first_message_key=*/"");
+    for (const int page_size : kRecentPageSizes) {
+      call.limit = page_size;
+      SEQSPLIT_ASSIGN_OR_CO_RETURN(const RecordsListed page, co_await RunCall<RecordsListed>(call));
+      for (const RecordListEntry& entry : page.records) {
+        if (entry.created_unix_ms < min_unix_ms_) co_return ApiStatus();
+        const EarlierTurns turns = ParseListedTurns(json::parse(entry.listed_metadata));
+        const auto has_key = [&](const std::string& key) {
+          return std::ranges::count(turns.message_keys, key) > 0;
+        };
+        if (IsCandidate(entry) && !IsContinuation(turns) && IsLater(turns) &&
+            std::ranges::all_of(keys_.message_keys, has_key))
+          uncertain_ids_.insert(entry.response_id);
+      }
+      if (!page.is_truncated) break;
+      call.cursor_response_id = page.records.back().response_id;
+      call.cursor_created_unix_ms = page.records.back().created_unix_ms;
+    }
+    co_return ApiStatus();
+  }
+
+  bool HasUnreadCandidates() const { return has_unread_candidates_; }
 
   // Newest first.
   const std::vector<std::string>& GetIds() const { return ids_; }
@@ -74,29 +112,56 @@ class LaterTurnSearch {
     co_return Answer::Create(context_.services.vocabularies, record);
   }
 
-  Awaitable<ApiResult<EarlierTurns>> ReadEarlierTurns(const RecordListEntry& entry) const {
+  static EarlierTurns ParseListedTurns(const json& metadata) {
+    const auto get_keys = [&](const char* pointer) {
+      return metadata.value(json::json_pointer(pointer), std::vector<std::string>());
+    };
+    return {"", get_keys("/earlier_turns/turn_keys"), get_keys("/earlier_turns/message_keys")};
+  }
+
+  Awaitable<ApiResult<EarlierTurns>> ReadEarlierTurns(const RecordListEntry& entry) {
     const json metadata = json::parse(entry.listed_metadata);
-    if (metadata.contains("earlier_turns")) {
-      const auto get_keys = [&](const char* name) {
-        return metadata["earlier_turns"].value(name, std::vector<std::string>());
-      };
-      co_return EarlierTurns{"", get_keys("turn_keys"), get_keys("message_keys")};
+    const bool has_turn_keys = metadata.contains("earlier_turns");
+    EarlierTurns listed = ParseListedTurns(metadata);
+    if (has_turn_keys) {
+      // Release 0.3.0 stored no message keys.
+      if (metadata["earlier_turns"].contains("message_keys") || IsContinuation(listed) ||
+          !IsLater(listed) || entry.created_unix_ms < min_unix_ms_ ||
+          legacy_read_ids_.contains(entry.response_id))
+        co_return listed;
+      has_unread_candidates_ |= legacy_read_ids_.size() == kMaxLegacyReadCount;
+      if (has_unread_candidates_) co_return listed;
+      legacy_read_ids_.insert(entry.response_id);
     }
     SEQSPLIT_ASSIGN_OR_CO_RETURN(const Answer answer, co_await ReadAnswer(entry.response_id));
-    co_return LinkEarlierTurns(answer.RestorePromptMessages(), /*previous=*/nullptr)
-        .value_or(EarlierTurns());
+    EarlierTurns turns = LinkEarlierTurns(answer.RestorePromptMessages(), /*previous=*/nullptr)
+                             .value_or(EarlierTurns());
+    if (!has_turn_keys) co_return turns;
+    // IDs distinguish conversations that have the same text.
+    if (!answer.GetMetadata().previous_response_id)
+      listed.message_keys = std::move(turns.message_keys);
+    co_return listed;
+  }
+
+  bool IsCandidate(const RecordListEntry& entry) const {
+    return entry.response_id != context_.id &&
+           context_.principal.CanReadRecord(entry.listed_metadata);
+  }
+
+  bool IsContinuation(const EarlierTurns& turns) const {
+    return HasCommonKey(turns.turn_keys, keys_.turn_keys);
+  }
+
+  // An earlier turn, or another version of this one, can have an equal question before it.
+  bool IsLater(const EarlierTurns& turns) const {
+    return std::ranges::mismatch(turns.turn_keys, own_turns_.turn_keys).in1 !=
+           turns.turn_keys.end();
   }
 
   void ClassifyCandidate(const std::string& response_id, const EarlierTurns& turns) {
-    const auto has_common_key = [](const auto& left, const auto& right) {
-      return std::ranges::find_first_of(left, right) != left.end();
-    };
-    // An earlier turn, or another version of this one, can have an equal question before it.
-    const bool is_later =
-        std::ranges::mismatch(turns.turn_keys, own_turns_.turn_keys).in1 != turns.turn_keys.end();
-    if (has_common_key(turns.turn_keys, keys_.turn_keys)) {
+    if (IsContinuation(turns)) {
       ids_.push_back(response_id);
-    } else if (is_later && has_common_key(turns.message_keys, keys_.message_keys)) {
+    } else if (IsLater(turns) && HasCommonKey(turns.message_keys, keys_.message_keys)) {
       uncertain_ids_.insert(response_id);
     }
   }
@@ -127,9 +192,7 @@ class LaterTurnSearch {
     while (true) {
       if (!listed.missing_nodes.empty()) missing_nodes_ = listed.missing_nodes;
       for (const RecordListEntry& entry : listed.records) {
-        if (entry.response_id == context_.id ||
-            !context_.principal.CanReadRecord(entry.listed_metadata))
-          continue;
+        if (!IsCandidate(entry)) continue;
         const ApiResult<EarlierTurns> turns = co_await ReadEarlierTurns(entry);
         if (!turns && turns.error().status != 404) co_return std::unexpected(turns.error());
         if (turns) ClassifyCandidate(entry.response_id, *turns);
@@ -148,6 +211,9 @@ class LaterTurnSearch {
   std::vector<std::string> ids_;
   std::set<std::string> uncertain_ids_;
   std::vector<NodeId> missing_nodes_;
+  int64_t min_unix_ms_ = 0;  // Of a later turn.
+  std::set<std::string> legacy_read_ids_;
+  bool has_unread_candidates_ = false;
 };
 
 Awaitable<ApiResult<ChangeApplied>> DeleteById(const RequestContext& context,
@@ -201,11 +267,13 @@ RouteResult DeleteRecord(const char* object_type, RequestContext& context) {
     const ApiStatus status = co_await DeleteTurns(context, new_ids);
     if (!status) search_status = status;
   }
+  if (search_status) search_status = co_await search.FindSummarizedTurns();
   if (!deletes_later_turns && !search.GetIds().empty())
     context.AddWarning("The records in 'later_turns.ids' still contain this record's text.");
   json later_turns = {{"ids", search.GetIds()},
                       {"deleted", deletes_later_turns},
-                      {"is_complete", search_status && search.GetUncertainIds().empty()}};
+                      {"is_complete", search_status && search.GetUncertainIds().empty() &&
+                                          !search.HasUnreadCandidates()}};
   if (!search.GetUncertainIds().empty()) {
     later_turns["uncertain_ids"] = search.GetUncertainIds();
     context.AddWarning(

@@ -21,6 +21,9 @@ struct ReviewDocument {
   std::string file_id;  // Of a stored file. Otherwise `text` is set.
   std::string text;
   std::vector<std::string> warnings;  // Of its conversion.
+  // Random, for a table's document without a file. The records of its steps have it in place of a
+  // blob's ID, so one marker erases them all. Empty if release 0.3.0 added the document.
+  std::string step_tag;
   bool has_file = false;  // Set by AddDocumentStatus if `file_id` is readable now. Not stored.
   size_t file_text_byte_count = 0;  // Likewise.
 };
@@ -47,6 +50,8 @@ struct Review {
   std::string name;
   std::vector<ReviewDocument> documents;
   std::vector<ReviewColumn> columns;
+  // Of the documents that the latest removal took out, so that its repeat erases their steps too.
+  std::vector<std::string> removed_step_tags;
   // The remaining fields are set if `columns` is empty.
   std::string question;
   std::vector<DocumentSection> sections;
@@ -55,12 +60,13 @@ struct Review {
   std::shared_ptr<void> memory;  // As in StoredDefinition. Not stored.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewDocument, id, name, file_id, text, warnings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewDocument, id, name, file_id, text, warnings,
+                                                step_tag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewColumn, id, question, type, rule)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DocumentSection, document_index, begin, end,
                                                 first_page, last_page)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Review, id, name, documents, columns, question,
-                                                sections, context_token_limit)
+                                                sections, context_token_limit, removed_step_tags)
 
 // By their "id". Each has a "type": "cell", "verdict", "section", "merge" or "answer".
 using ReviewResults = std::map<std::string, nlohmann::json>;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/json_structure.h"
+#include "cluster/library_keys.h"
 #include "library/blob_records.h"
 #include "library/object_deletions.h"
 
@@ -237,6 +238,16 @@ Status ReviewStore::DeleteDefinition(std::string_view purpose, const std::string
         });
   };
   return library_.GetRevisionAllocator().RunExclusively(owner_id_, id, 0, delete_files);
+}
+
+Status ReviewStore::DeleteSteps(const std::vector<std::string>& step_tags) const {
+  if (step_tags.empty()) return {};
+  RegistryChange change;
+  for (const std::string& tag : step_tags)
+    change.conversation_deletions.push_back(
+        {.principal = GetBlobPrincipal(owner_id_), .conversation = tag});
+  return library_.GetClient().ChangeRegistry(nullptr,
+                                             [=](const RegistryReader&) { return change; });
 }
 
 Status ReviewStore::MergeResultFile(const FileInfo& file, ReviewResults& results) const {

@@ -47,6 +47,9 @@ class ReviewStore {
   // the owner has never had `id`.
   Status DeleteDefinition(std::string_view purpose, const std::string& id) const;
 
+  // Erases the records of the steps with these values of ReviewDocument::step_tag, also later ones.
+  Status DeleteSteps(const std::vector<std::string>& step_tags) const;
+
   Result<ReviewResults> ReadResults(const std::string& review_id) const;
 
   // Adds `results`, also while another node adds others. Of two with one ID, that of the later

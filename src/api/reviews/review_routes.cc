@@ -234,6 +234,25 @@ ApiStatus ResolveReview(RequestContext& context, Library& library, const Review&
   return {};
 }
 
+// Tags the new documents of a table, and lists the tags of those that `review` removes.
+Status UpdateStepTags(const ReviewStore& store, const Review& previous, Review& review) {
+  std::set<std::string> removed_tags;
+  std::set<std::string> previous_ids;
+  for (const ReviewDocument& document : previous.documents) {
+    previous_ids.insert(document.id);
+    if (!document.step_tag.empty()) removed_tags.insert(document.step_tag);
+  }
+  for (ReviewDocument& document : review.documents) {
+    removed_tags.erase(document.step_tag);
+    if (!review.columns.empty() && document.file_id.empty() && !previous_ids.contains(document.id))
+      document.step_tag = GenerateLibraryId("steps_");
+  }
+  review.removed_step_tags = previous.removed_step_tags;
+  if (removed_tags.empty()) return {};
+  review.removed_step_tags.assign(removed_tags.begin(), removed_tags.end());
+  return store.DeleteSteps(previous.removed_step_tags);  // Their deletion can have failed.
+}
+
 ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, Review review,
                                     int context_token_limit) {
   SEQSPLIT_ASSIGN_OR_RETURN(review.id, SelectId(context, "rev_"));
@@ -243,6 +262,7 @@ ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, R
     const Review previous = current != nullptr ? ConvertDefinition(*current) : Review();
     resolution = ResolveReview(context, library, previous, context_token_limit, review);
     if (!resolution) return MakeError(ErrorCode::kInvalidArgument, "The review is invalid.");
+    SEQSPLIT_RETURN_IF_ERROR(UpdateStepTags(OpenStore(context), previous, review));
     return Result<json>(std::in_place, review);
   };
   const Result<StoredDefinition> stored = OpenStore(context).WriteDefinition(
@@ -250,6 +270,7 @@ ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, R
   // An outdated edit can also name a document that has been removed.
   if (stored || stored.error().code != ErrorCode::kConflict) SEQSPLIT_RETURN_IF_ERROR(resolution);
   SEQSPLIT_RETURN_IF_ERROR(stored);
+  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteSteps(review.removed_step_tags));
   review.revision = stored->revision;
   return BuildReviewResponse(context, AddDocumentStatus(OpenStore(context), library, review));
 }

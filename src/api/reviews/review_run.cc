@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/request_memory.h"
+#include "library/blob_records.h"
 #include "reviews/review_expiry.h"
 #include "reviews/sections.h"
 
@@ -211,13 +212,23 @@ class ReviewRun {
     RecordFailure({500, "data_corrupt", "The stored review is malformed."});
   }
 
-  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request, const ReviewStep& source) {
+  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request, const ReviewStep& source,
+                                               const std::string& step_tag) {
     request["metadata"] = {{"conversation", review_.id}, {"review", review_.id}};
+    if (!step_tag.empty()) request["metadata"]["step_tag"] = step_tag;
     const std::string body = request.dump();
     request = nullptr;
     const std::string key = EncodeHex(
         Sha256().Update(context_.services.settings.model_shape.model_hash).Update(body).Finish());
+    const auto check_tag = [&](Library& library) {
+      return IsBlobDeleted(library.GetClient(), context_.principal.GetRecordOwner(), step_tag);
+    };
     for (int unavailable_count = 0;;) {
+      if (!step_tag.empty()) {
+        const Result<bool> is_deleted = co_await RunOnLibrary(context_, check_tag);
+        if (is_deleted.value_or(false))
+          co_return MakeError(ErrorCode::kNotFound, "The step's document has been removed.");
+      }
       ApiResult<json> reply =
           co_await client_.RequestJson("POST", "/v1/chat/completions", body, key, source);
       if (reply || (reply.error().status != 429 && reply.error().status != 503)) co_return reply;
@@ -229,8 +240,10 @@ class ReviewRun {
 
   // `step` cannot wait, so it is replayed with one more answer each time, until it requests none.
   // Returns its result with "response_ids" and "is_truncated". A failure that is neither the step's
-  // own nor the deletion of its file also ends the run.
-  Awaitable<Result<json>> RunStep(const Step& step, const ReviewStep& source) {
+  // own nor the deletion of its file also ends the run. Fails with kCancelled if an edit has
+  // removed the document with `step_tag`.
+  Awaitable<Result<json>> RunStep(const Step& step, const ReviewStep& source,
+                                  std::string step_tag = "") {
     std::vector<Result<ModelAnswer>> answers;
     json details = {{"response_ids", json::array()}};
     int erasure_count = 0;
@@ -248,7 +261,8 @@ class ReviewRun {
         if (result) result->update(details);
         co_return result;
       }
-      const ApiResult<json> reply = co_await RequestCompletion(std::move(pending_request), source);
+      const ApiResult<json> reply =
+          co_await RequestCompletion(std::move(pending_request), source, step_tag);
       if (reply) {
         const json& choice = reply->at("choices").at(0);
         answers.emplace_back()->AppendChoice(choice);
@@ -257,6 +271,13 @@ class ReviewRun {
       } else if (reply.error().status == 413 || reply.error().code == "context_length_exceeded") {
         answers.emplace_back(MakeError(ErrorCode::kLimitExceeded, "{}", reply.error().message));
       } else {
+        if (reply.error().status == 404 && !step_tag.empty()) {
+          const bool is_removed = co_await RunOnLibrary(
+              context_, [&](Library&) { return IsDocumentRemoved(step_tag); });
+          if (is_removed) co_return MakeError(ErrorCode::kCancelled, "the document is removed");
+          step_tag.clear();  // A merge can add the marker of another cluster's removal.
+          continue;
+        }
         if (reply.error().status == 404 && source.file) {
           const Result<FileInfo> file = co_await RunOnLibrary(
               context_, [&](Library&) { return store_.FindDocumentFile(source.file->id); });
@@ -272,6 +293,12 @@ class ReviewRun {
         co_return result;
       }
     }
+  }
+
+  bool IsDocumentRemoved(const std::string& step_tag) const {
+    const Result<StoredDefinition> current = store_.ReadDefinition(kReviewPurpose, review_.id);
+    return current && std::ranges::count(current->content.get<Review>().documents, step_tag,
+                                         &ReviewDocument::step_tag) == 0;
   }
 
   Awaitable<Result<ReviewDocumentText>> ReadDocumentText(const ReviewDocument& document) {
@@ -304,8 +331,8 @@ class ReviewRun {
       return ReadCell(column, {document.name, text->text, document.file_id}, generate_answer);
     };
     const ReviewStep source{text ? text->file : std::nullopt};
-    const Result<json> result = co_await RunStep(read_cell, source);
-    if (!status_) co_return;
+    const Result<json> result = co_await RunStep(read_cell, source, document.step_tag);
+    if (!status_ || (!result && result.error().code == ErrorCode::kCancelled)) co_return;
     json cell = result ? *result : json{{"status", "failed"}, {"error", result.error().message}};
     cell.erase("is_truncated");  // ReadCell rejects an incomplete value itself.
     cell.update({{"type", "cell"}, {"document_id", document.id}, {"column_id", column.id}});

@@ -152,6 +152,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   // Replica::EraseConversation.
   if (context.review_step && context.review_step->file)
     request.metadata.earlier_turns = EarlierTurns{context.review_step->file->blob_id};
+  if (context.review_step && request.metadata.user_metadata.contains("step_tag"))
+    request.metadata.earlier_turns = EarlierTurns{request.metadata.user_metadata.at("step_tag")};
   request.metadata.model_name = services.settings.model_name;
   request.metadata.vocabulary_id = services.vocabularies.GetCurrentId();
   if (request.raw_prompts.empty()) {

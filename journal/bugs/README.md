@@ -595,3 +595,15 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [Editing a table dropped verdicts, and offered a private table no files](table-edit-dropped-verdicts.md)
 - [A Word file's text boxes and drawn lines were read without their positions](word-positions-were-ignored.md)
 - [A list of files got 503 after its stores had returned](list-failed-after-its-stores-returned.md)
+- [A deletion or a new conversion lost a simultaneous update of its file](deletion-lost-a-simultaneous-update.md)
+- [A turn's deletion missed follow-ups that start with a summary, and edited ones of 0.3.0](deletion-missed-summarized-follow-ups.md)
+- [A clock that was behind restored an expired account's program keys](late-clock-restored-program-keys.md)
+- [`merge` erased an input that was named like its temporary directories](merge-erased-its-input.md)
+- [A merge gave one account to two people](merge-gave-an-account-two-people.md)
+- [A session from a clock that was ahead outlasted its lifetime, or became valid again](refused-session-became-valid.md)
+- [A table's steps kept the whole text of a removed row](removed-row-kept-its-text.md)
+- [`init --restore` enabled a revoked initial key](restore-enabled-a-revoked-initial-key.md)
+- [A restore unlinked the first admin's account](restore-unlinked-the-first-admin.md)
+- [`sync` failed with "no other sync source" beside another sync](sync-failed-on-a-replaced-replacement.md)
+- [`sync` could not upload large files over a slow link](sync-timed-out-on-a-slow-link.md)
+- [An upload added its file 10 s after its person had lost access](upload-outlasted-lost-access.md)

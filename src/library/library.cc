@@ -261,6 +261,14 @@ Result<FileInfo> Library::WriteBlob(const LibraryUser& user, FileInfo file, std:
     SEQSPLIT_ASSIGN_OR_RETURN(
         file.text_part_ids,
         WriteBlobParts(client_, file, text.text.empty() ? "" : EncodeFileText(text)));
+    // The parts can take a minute on a slow link. The first read waits for this node's lease.
+    SEQSPLIT_RETURN_IF_ERROR(ReadRestoreVersion());
+    if (file.owner_id != user.person_id)
+      SEQSPLIT_RETURN_IF_ERROR(CheckAccess(user, file.owner_id, MatterRole::kEdit));
+    SEQSPLIT_RETURN_IF_ERROR(
+        client_.RunCall<RegistryRead>(ReadRegistryCall{.key_prefix = kRestoreKeyPrefix,
+                                                       .requires_lease = false,
+                                                       .check_access = user.check_access}));
     return WriteManifest(client_, file);
   });
   if (status) return file;

@@ -93,14 +93,18 @@ class Library final : public LibraryReader {
   // matters that `user` edits.
   Status RecordDeletionOfCopies(const LibraryUser& user, const std::string& file_id);
 
+  // Gets a file's last version. No update follows it before the deletion, which an error prevents.
+  using DeletionHook = std::function<Status(const FileInfo&)>;
+
   // Erases one owner's copy, and the contexts that were cached from it. Fails with kNotFound.
   Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                    const std::string& file_id);
+                    const std::string& file_id, const DeletionHook& before_deletion = {});
 
   // As DeleteFile, but a backup, restore or merge keeps `file_id` unless it has the owner's file
   // `successor_id`. Fails with kConflict if the owner lacks that.
   Status ReplaceFile(const LibraryUser& user, const std::string& owner_id,
-                     const std::string& file_id, const std::string& successor_id);
+                     const std::string& file_id, const std::string& successor_id,
+                     const DeletionHook& before_deletion = {});
 
   // Makes the blobs of `files`, which are of one file, obsolete by a manifest of their own, so that
   // no change of the successor can undo that.
@@ -137,6 +141,9 @@ class Library final : public LibraryReader {
   Result<std::vector<FileInfo>> ListCurrentBlobs(const FileTable& table,
                                                  const std::string& owner_id,
                                                  const std::string& file_id);
+  Status RunDeletion(const std::string& owner_id, const std::string& file_id,
+                     const DeletionHook& before_deletion,
+                     const std::function<Status()>& delete_file);
   Status ReplaceLockedFile(const LibraryUser& user, const std::string& owner_id,
                            const std::string& file_id, const std::string& successor_id);
   Status EraseSupersededManifests(const FileInfo& file);

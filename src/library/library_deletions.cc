@@ -36,9 +36,24 @@ RegistryChange BuildFileContextErasure(const std::string& owner_id, const std::s
 }  // namespace
 
 Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                           const std::string& file_id) {
+                           const std::string& file_id, const DeletionHook& before_deletion) {
   SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
-  return DeleteBlobs(user, owner_id, file_id, restore_version > 0 && IsMatterPrincipal(owner_id));
+  return RunDeletion(owner_id, file_id, before_deletion, [&] {
+    return DeleteBlobs(user, owner_id, file_id, restore_version > 0 && IsMatterPrincipal(owner_id));
+  });
+}
+
+// The lock is that of UpdateFile. A replacement takes it after its own two, so none can deadlock.
+Status Library::RunDeletion(const std::string& owner_id, const std::string& file_id,
+                            const DeletionHook& before_deletion,
+                            const std::function<Status()>& delete_file) {
+  if (!before_deletion) return delete_file();
+  return revisions_.RunExclusively(owner_id, file_id, 0, [&](int64_t) -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListCurrentBlobs(*table, owner_id, file_id));
+    if (!files.empty()) SEQSPLIT_RETURN_IF_ERROR(before_deletion(files.back()));
+    return delete_file();
+  });
 }
 
 Status Library::RecordDeletionOfCopies(const LibraryUser& user, const std::string& file_id) {
@@ -86,7 +101,8 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
 }
 
 Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id,
-                            const std::string& file_id, const std::string& successor_id) {
+                            const std::string& file_id, const std::string& successor_id,
+                            const DeletionHook& before_deletion) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   if (successor_id == file_id) return ReplaceLockedFile(user, owner_id, file_id, successor_id);
   // Without both locks, simultaneous replacements could form a cycle, which leaves no version.
@@ -96,7 +112,8 @@ Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id
   };
   return run_exclusively(std::min(file_id, successor_id), [&] {
     return run_exclusively(std::max(file_id, successor_id), [&] {
-      return ReplaceLockedFile(user, owner_id, file_id, successor_id);
+      return RunDeletion(owner_id, file_id, before_deletion,
+                         [&] { return ReplaceLockedFile(user, owner_id, file_id, successor_id); });
     });
   });
 }

@@ -191,6 +191,25 @@ Result<FileInfo> UpdateEqualFile(const LibraryUser& user, Library& library, cons
   });
 }
 
+// `successor` was stored with an earlier version's name, attributes and sources. Returns it with
+// those of `replaced`, except for what an update of `successor` itself has changed.
+Result<FileInfo> CopyUpdates(const LibraryUser& user, Library& library, const FileInfo& replaced,
+                             const FileInfo& successor) {
+  const json sources = ListSyncSources(replaced);
+  if (replaced.attributes_json == successor.attributes_json &&
+      sources == ListSyncSources(successor))
+    return successor;
+  return library.UpdateFile(user, successor.owner_id, successor.id, [&](FileInfo& file) {
+    if (ListSyncSources(file) == ListSyncSources(successor)) {
+      file.sync_sources_json = sources.dump();
+      file.rename_count += std::exchange(file.name, replaced.name) != replaced.name;
+    }
+    if (file.attributes_json == successor.attributes_json)
+      SetAttributes(file, replaced.attributes_json);
+    return Status();
+  });
+}
+
 // Keeps an equal file if its conversion had the same result, and otherwise replaces it. A new file
 // gets the `id` of the upload's, if that is set, with `check_id` as in Library::StoreFile.
 ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& library,
@@ -235,7 +254,13 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
   file.attributes_json = stored->attributes_json;
   file.sync_sources_json = ListSyncSources(*stored).dump();
   SEQSPLIT_ASSIGN_OR_RETURN(file, library.StoreFile(user, std::move(file), upload.bytes, text));
-  if (const Status status = library.ReplaceFile(user, file.owner_id, stored->id, file.id);
+  const auto copy_updates = [&](FileInfo replaced) -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(MergeUpload(upload, replaced));
+    SEQSPLIT_ASSIGN_OR_RETURN(file, CopyUpdates(user, library, replaced, file));
+    return {};
+  };
+  if (const Status status =
+          library.ReplaceFile(user, file.owner_id, stored->id, file.id, copy_updates);
       !status && status.error().code != ErrorCode::kNotFound)
     return std::unexpected(status.error());
   return file;

@@ -119,14 +119,16 @@ ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& libra
   SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
   const LibraryUser user = GetLibraryUser(context);
   const std::string successor_id = context.GetRequest().GetQueryValue("replaced_by");
+  Library::DeletionHook check_source;
   if (const std::string id = context.GetRequest().GetQueryValue("sync_source"); !id.empty()) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(context.id));
-    if (const auto found = table->files.find(context.child_id); found != table->files.end())
-      SEQSPLIT_RETURN_IF_ERROR(CheckIsOnlySyncSource(*found->second, context.principal.id, id));
+    check_source = [&, id](const FileInfo& file) {
+      return CheckIsOnlySyncSource(file, context.principal.id, id);
+    };
   }
   SEQSPLIT_RETURN_IF_ERROR(
-      successor_id.empty() ? library.DeleteFile(user, context.id, context.child_id)
-                           : library.ReplaceFile(user, context.id, context.child_id, successor_id));
+      successor_id.empty()
+          ? library.DeleteFile(user, context.id, context.child_id, check_source)
+          : library.ReplaceFile(user, context.id, context.child_id, successor_id, check_source));
   return BuildJsonResponse(
       {{"id", context.child_id}, {"object", "vector_store.file.deleted"}, {"deleted", true}});
 }

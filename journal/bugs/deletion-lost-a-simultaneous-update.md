@@ -1,0 +1,13 @@
+# A deletion or a new conversion lost a simultaneous update of its file
+
+**Found by** the load tester. A sync's deletion erased a file whose second source had just been confirmed (10 of 10 tries), and a conversion with another encoding dropped confirmed attributes (12 and 15 of 20).
+
+**Cause.** Both decided from a cached table, and neither took the lock under which a file is updated.
+
+**Fix.** A deletion or replacement that depends on the file's last version reads it under that lock. The sync checks its sources there, and the conversion copies any change to the new file.
+
+**Rejected.** Taking the lock in the callers: two opposite replacements would each hold one file's lock and wait for the other's. Holding it while the new file is stored: that can take longer than a lock lasts.
+
+**Cost.** One lock, which is two ordered changes, for each deletion by `sync` and each new conversion. Other deletions take none.
+
+**Tests.** `tests/library/test_overlapping_removals.py`.

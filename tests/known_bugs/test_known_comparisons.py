@@ -37,3 +37,12 @@ def test_pdf_with_signature_blocks_equals_its_word_file(run_report):
     docx = build_docx(f"<w:tbl>{rows_xml}</w:tbl>")
     changes = run_report("compare", docx, draw_pdf(paint))["changes"]
     check_known_issue(changes == [], changes)
+
+
+@mark_known_issue("a repeated heading has the same text")
+def test_copy_of_a_first_row_at_the_top_of_a_page_is_a_change(run_report):
+    row = "| Cleaning | Tenant |\n"
+    table = f"{row}| Roof | Landlord |\n\f"
+    report = run_report("compare", f"{table}| Gas | Bank |", f"{table}{row}| Gas | Bank |")
+    assert "Cleaning" in str(report)
+    check_known_issue(report["changes"], report)

@@ -34,6 +34,8 @@ bool HasOnlyNumericIdentifiers(std::string_view schemas) {
 std::string FormatSeparatorRule(std::span<const ChatMessage> messages) {
   static const TextPattern kNumberWithPoint(
       R"((?<![\d.,])\d{1,2}(?:\.\d|(?:\.\d{1,2}){2,}+|\.\d\d?\.\d{4})(?![.,]?\d| ?%)(*SKIP)(*FAIL))"
+      R"(|(?:(?:§|(?i:section|clause|artikel|article|ziffer|punkt|nr\.)) ?\d{1,2}\.\d\d\b)"
+      R"(|(?m:^)\d{1,2}\.\d\d(?=\.?[ \t]++[A-Z][a-z]))(*SKIP)(*FAIL))"
       R"(|\d[\d,]*+(*SKIP)\.\d[\d.,]*+)");
   bool has_certain_number = false;
   for (const ChatMessage& message : messages) {

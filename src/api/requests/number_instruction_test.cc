@@ -132,7 +132,8 @@ TEST(NumberInstructionTest, StatesAllValuesOrNone) {
     return AddNumberInstruction({.format_instruction = R"({"type":"number"})"}, {&message, 1})
         .format_instruction.contains("without thousands separators");
   };
-  for (const char* suffix : {"", "§ 3.1 and 5.1.2 apply from 01.03.2026.", "1.250 €, 80,50 €"})
+  for (const char* suffix : {"", "§ 3.1 and 5.1.2 apply from 01.03.2026.", "1.250 €, 80,50 €",
+                             "§ 3.10, Ziffer 4.12\n5.11 Miete"})
     EXPECT_TRUE(has_rule(suffix)) << suffix;
   for (const char* suffix : {"104.125", "$1,480.50", "4.5%", "Acme,4.125,36", "Lei 8.245"})
     EXPECT_FALSE(has_rule(suffix)) << suffix;

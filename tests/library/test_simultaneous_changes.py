@@ -1,6 +1,7 @@
 """Reads and changes of the library stay right and available beside other changes and faults."""
 
 import contextlib
+import http.client
 import json
 import os
 import signal
@@ -228,6 +229,24 @@ def test_slow_upload_undoes_no_change_of_the_file_of_its_repeat(network, deletes
     for node in nodes:
         listed_attributes = [file["attributes"] for file in editor.list_files(node=node)]
         assert listed_attributes == ([] if deletes_file else [{"state": "signed"}])
+
+
+def test_abandoned_batch_stops_and_its_repeat_completes_it(network):
+    testbed, nodes, editor = network
+    file_ids = [editor.user.upload_file(None, b"Rent %d" % index)["id"] for index in range(4)]
+    path, body = f"/v1/vector_stores/{editor.matter_id}/file_batches", {"file_ids": file_ids}
+    headers = {"Idempotency-Key": "first", "Authorization": f"Bearer {editor.user.api_key}"}
+    testbed.set_link("node2", delay_ms=150)
+    connection = http.client.HTTPConnection(nodes[2].url.removeprefix("http://"))
+    connection.request("POST", path, json.dumps(body), headers)
+    wait_until(editor.list_files)
+    connection.close()
+    testbed.set_link("node2", delay_ms=0)
+    time.sleep(3)
+    # A later write of this file would undo its deletion after the repeat.
+    assert file_ids[-1] not in editor.user.list_file_ids(editor.matter_id)
+    editor.request_json("POST", path, body, headers=headers)
+    assert editor.user.list_file_ids(editor.matter_id) == set(file_ids)
 
 
 def test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed(network):

@@ -360,9 +360,14 @@ Awaitable<ApiResult<Document>> ConvertUpload(const RequestContext& context, std:
   co_return Document();
 }
 
-// The attributes of `source` are empty if the request has none.
+// The attributes of `source` are empty if the request has none. Writes nothing if `is_abandoned`.
 Result<FileInfo> CopyFile(const RequestContext& context, Library& library, const FileInfo& source,
-                          const std::string& matter_id, const CreationKey& key) {
+                          const std::string& matter_id, const CreationKey& key,
+                          const std::function<bool()>& is_abandoned) {
+  const auto check_client = [&]() -> Status {
+    if (!is_abandoned()) return {};
+    return MakeError(ErrorCode::kCancelled, "The client has closed the connection.");
+  };
   const LibraryUser user = GetLibraryUser(context);
   const auto set_attributes = [&](FileInfo& stored) {
     if (!source.attributes_json.empty() && key.RecordRequest(stored))
@@ -378,9 +383,11 @@ Result<FileInfo> CopyFile(const RequestContext& context, Library& library, const
     copy.attributes_json = "{}";
     copy.request_digests.clear();
     SEQSPLIT_RETURN_IF_ERROR(set_attributes(copy));
+    SEQSPLIT_RETURN_IF_ERROR(check_client());
     SEQSPLIT_ASSIGN_OR_RETURN(copy, library.StoreCopy(user, source, std::move(copy), bytes, text));
     if (FileInfo changed = copy; set_attributes(changed) && changed == copy) return copy;
   }
+  SEQSPLIT_RETURN_IF_ERROR(check_client());
   return library.UpdateFile(user, matter_id, source.id, set_attributes);
 }
 
@@ -476,6 +483,11 @@ Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
                                                       std::vector<FileInfo> files,
                                                       std::string matter_id, std::string batch_id,
                                                       CreationKey key) {
+  // A client that has gone can have repeated the request, and deleted a file since. Only a matter's
+  // creation without a key has no repeat that would add the remaining files.
+  const bool is_repeatable = !batch_id.empty() || !key.key_digits.empty();
+  const std::function<bool()> is_client_gone = context.exchange.CreateDisconnectProbe();
+  const auto is_abandoned = [&] { return is_repeatable && is_client_gone(); };
   for (FileInfo& file : files) {
     const auto deadline = std::chrono::steady_clock::now() + kQueueTimeout;
     SEQSPLIT_ASSIGN_OR_CO_RETURN(
@@ -484,7 +496,7 @@ Awaitable<ApiResult<std::vector<FileInfo>>> CopyFiles(RequestContext& context,
             context.principal.id, file.byte_count + file.text_byte_count, deadline));
     file.batch_id = batch_id;
     const auto copy_file = [&](Library& library) -> ApiResult<FileInfo> {
-      return CopyFile(context, library, file, matter_id, key);
+      return CopyFile(context, library, file, matter_id, key, is_abandoned);
     };
     SEQSPLIT_ASSIGN_OR_CO_RETURN(file, co_await RunLibraryWrite(context, copy_file));
   }

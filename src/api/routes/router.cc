@@ -271,8 +271,9 @@ Awaitable<ApiResult<SharedQuota::Permit>> ReplaceBodyPermits(RequestContext& con
   context.ReleaseBody();
   if (!permit || !*permit) permit = context.ReserveReplyBytes(byte_count);
   if (permit && *permit && context.GetRequest().method == "GET") {
-    // With a small budget, downloads could take all the memory that bodies share with them.
-    constexpr int64_t kBodyHeadroomBytes = int64_t{48} << 20;
+    // With a small budget, downloads could take all the memory that bodies share with them. This
+    // and the largest file together fit the memory that running tables leave free.
+    constexpr int64_t kBodyHeadroomBytes = int64_t{16} << 20;
     const auto headroom = RequestMemory::GetProcessMemory().TryReserveBytes(0, kBodyHeadroomBytes);
     if (!headroom) co_return std::unexpected(headroom.error());
   }

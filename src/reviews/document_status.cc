@@ -46,7 +46,7 @@ Review AddDocumentStatus(const ReviewStore& store, Library& library, Review revi
 }
 
 Result<ReviewResults> ReadCurrentResults(const ReviewStore& store, const Review& review) {
-  SEQSPLIT_ASSIGN_OR_RETURN(ReviewResults results, store.ReadResults(review.id));
+  SEQSPLIT_ASSIGN_OR_RETURN(ReviewResults results, store.ReadResults(review));
   for (const ReviewDocument& document : review.documents) {
     if (!document.has_file) continue;
     for (const ReviewColumn& column : review.columns) {

@@ -3,11 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <unordered_set>
 
-#include "base/json_structure.h"
 #include "cluster/library_keys.h"
 #include "library/blob_records.h"
 #include "library/object_deletions.h"
+#include "reviews/stored_object.h"
 
 namespace seqsplit {
 namespace {
@@ -15,11 +16,10 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxResultFileCount = 8;
+// A larger file of results is not merged again, which bounds the memory of a write.
+constexpr size_t kMaxMergedFileBytes = 512 << 10;
 constexpr int kMaxReadAttemptCount = 16;
 constexpr std::chrono::milliseconds kReadRetryInterval(20);
-constexpr int kMaxStoredDepth = 32;
-// The results of the largest table have about half as many.
-constexpr int kMaxStoredValueCount = 2'000'000;
 // Set in a result that a merge of result files has taken from its original file.
 constexpr char kRestoreVersionField[] = "restore_version";
 // Set in a verdict that release 0.3.0 has merged into its file. It can be from any cluster up to
@@ -60,15 +60,6 @@ void MergeResult(const std::string& id, json result, ReviewResults& results) {
 
 // Release 0.3.0 stored any upload with an internal purpose, so the next functions trust no file.
 
-// Returns null unless `bytes` is a JSON object within the limits.
-json ParseStoredObject(const std::string& bytes) {
-  if (ClassifyJsonStructure(bytes, kMaxStoredDepth, kMaxStoredValueCount) !=
-      JsonStructure::kWithinLimits)
-    return nullptr;
-  json object = json::parse(bytes, nullptr, /*allow_exceptions=*/false);
-  return object.is_object() ? std::move(object) : json();
-}
-
 bool IsValidDefinition(const json& definition) try {
   const Review review = definition.get<Review>();  // A checklist has a review's name and columns.
   return definition.at("name").is_string() && definition.at("columns").is_array() &&
@@ -104,14 +95,18 @@ std::unexpected<Error> MakeContentionError(std::string_view id) {
                    id, kMaxReadAttemptCount);
 }
 
-// Large requests must not crowd out a small definition, so that is never refused.
-Result<RequestMemory::Reservation> ReserveDefinitionMemory(const FileInfo& file) {
-  constexpr int64_t kCopyCount = 5;  // The bytes, their JSON, the review, and a reply in two forms.
-  constexpr int64_t kMaxSmallDefinitionBytes = 128 << 10;
+// Large requests must not crowd out a small object, so that is never refused.
+Result<RequestMemory::Reservation> ReserveCopies(size_t byte_count, size_t copy_count) {
+  constexpr size_t kMaxSmallObjectBytes = 128 << 10;
   RequestMemory& memory = RequestMemory::GetProcessMemory();
-  const auto byte_count = static_cast<int64_t>(file.byte_count);
-  if (byte_count <= kMaxSmallDefinitionBytes) return memory.ReserveBytes(kCopyCount * byte_count);
-  return memory.TryReserveBytes(kCopyCount * byte_count);
+  const auto total_bytes = static_cast<int64_t>(copy_count * byte_count);
+  if (byte_count <= kMaxSmallObjectBytes) return memory.ReserveBytes(total_bytes);
+  return memory.TryReserveBytes(total_bytes);
+}
+
+Result<RequestMemory::Reservation> ReserveDefinitionMemory(const FileInfo& file) {
+  constexpr size_t kCopyCount = 5;  // The bytes, their JSON, the review, and a reply in two forms.
+  return ReserveCopies(file.byte_count, kCopyCount);
 }
 
 }  // namespace
@@ -250,7 +245,8 @@ Status ReviewStore::DeleteSteps(const std::vector<std::string>& step_tags) const
                                              [=](const RegistryReader&) { return change; });
 }
 
-Status ReviewStore::MergeResultFile(const FileInfo& file, ReviewResults& results) const {
+Status ReviewStore::MergeResultFile(const FileInfo& file, const ResultFilter& is_needed,
+                                    ReviewResults& results) const {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, library_.ReadBytes(file));
   json object = ParseStoredObject(bytes);
   if (object.is_null() || !std::ranges::all_of(object, IsValidResult)) {
@@ -258,6 +254,7 @@ Status ReviewStore::MergeResultFile(const FileInfo& file, ReviewResults& results
     return {};
   }
   for (auto& [id, result] : object.get_ref<json::object_t&>()) {
+    if (is_needed && !is_needed(id)) continue;
     // A new verdict has a file of its own.
     if (object.size() > 1 && !result.contains(kRestoreVersionField) &&
         result.value("type", "") == "verdict")
@@ -270,9 +267,36 @@ Status ReviewStore::MergeResultFile(const FileInfo& file, ReviewResults& results
   return {};
 }
 
+Result<ReviewResults> ReviewStore::ReadResults(const Review& review) const {
+  if (review.columns.empty()) return ReadSelectedResults(review.id, nullptr);
+  std::unordered_set<std::string> ids;
+  for (const ReviewDocument& document : review.documents) {
+    for (const ReviewColumn& column : review.columns) {
+      const std::string cell_id = FormatCellId(document, column);
+      ids.insert({cell_id, FormatVerdictId(cell_id)});
+    }
+  }
+  return ReadSelectedResults(review.id, [&](const std::string& id) { return ids.contains(id); });
+}
+
+Result<RequestMemory::Reservation> ReviewStore::ReserveResultMemory(const Review& review) const {
+  constexpr size_t kCopyCount = 12;  // Measured for the JSON, the reply's JSON, and its text.
+  constexpr size_t kMaxMeanCellBytes = 512;
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListFiles(kReviewResultsPurpose, review.id));
+  size_t byte_count = 0;
+  for (const FileInfo& file : files) byte_count += file.byte_count;
+  // The files also have the results of removed rows and columns.
+  if (!review.columns.empty()) {
+    byte_count =
+        std::min(byte_count, kMaxMeanCellBytes * review.documents.size() * review.columns.size());
+  }
+  return ReserveCopies(byte_count, kCopyCount);
+}
+
 // A file that a concurrent change has replaced is contained in its successor, so each attempt reads
 // only the new files.
-Result<ReviewResults> ReviewStore::ReadResults(const std::string& review_id) const {
+Result<ReviewResults> ReviewStore::ReadSelectedResults(const std::string& review_id,
+                                                       const ResultFilter& is_needed) const {
   ReviewResults results;
   std::set<std::string> merged_file_ids;
   for (int attempt_count = 0; attempt_count < kMaxReadAttemptCount; ++attempt_count) {
@@ -280,7 +304,7 @@ Result<ReviewResults> ReviewStore::ReadResults(const std::string& review_id) con
     bool has_replaced_file = false;
     for (const FileInfo& file : files) {
       if (merged_file_ids.contains(file.id)) continue;
-      const Status status = MergeResultFile(file, results);
+      const Status status = MergeResultFile(file, is_needed, results);
       has_replaced_file = !status && status.error().code == ErrorCode::kNotFound;
       if (has_replaced_file) break;
       SEQSPLIT_RETURN_IF_ERROR(status);
@@ -303,11 +327,14 @@ Status ReviewStore::AddResults(const std::string& review_id, ReviewResults resul
   if (definitions.empty()) return MakeAbsenceError(review_id);
   FileInfo file{.owner_id = owner_id_, .name = review_id, .purpose = kReviewResultsPurpose};
   file.incarnation_id = definitions.front().incarnation_id;
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto result_files, ListFiles(kReviewResultsPurpose, review_id));
+  SEQSPLIT_ASSIGN_OR_RETURN(auto result_files, ListFiles(kReviewResultsPurpose, review_id));
+  std::erase_if(result_files,
+                [](const FileInfo& stored) { return stored.byte_count > kMaxMergedFileBytes; });
   if (result_files.size() >= kMaxResultFileCount) {
     ReviewResults merged_results;
     for (const FileInfo& merged : result_files) {
-      if (MergeResultFile(merged, merged_results)) file.replaced_blob_ids.push_back(merged.blob_id);
+      if (MergeResultFile(merged, nullptr, merged_results))
+        file.replaced_blob_ids.push_back(merged.blob_id);
     }
     SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, library_.ReadRestoreVersion());
     for (auto& [id, result] : results) {
@@ -324,7 +351,9 @@ Status ReviewStore::AddResults(const std::string& review_id, ReviewResults resul
 Result<json> ReviewStore::AddRevisedResult(const std::string& review_id, json result) const {
   const std::string id = result.at("id");
   // Release 0.3.0 and earlier clusters allocated their revisions elsewhere.
-  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results, ReadResults(review_id));
+  const auto is_same_id = [&](const std::string& other) { return other == id; };
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results,
+                            ReadSelectedResults(review_id, is_same_id));
   const int64_t min_revision =
       results.contains(id) ? GetInteger(results.at(id), "revision") + 1 : 1;
   SEQSPLIT_ASSIGN_OR_RETURN(result["revision"], library_.GetRevisionAllocator().AllocateRevision(

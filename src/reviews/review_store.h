@@ -50,7 +50,11 @@ class ReviewStore {
   // Erases the records of the steps with these values of ReviewDocument::step_tag, also later ones.
   Status DeleteSteps(const std::vector<std::string>& step_tags) const;
 
-  Result<ReviewResults> ReadResults(const std::string& review_id) const;
+  // Omits the results of removed rows and columns.
+  Result<ReviewResults> ReadResults(const Review& review) const;
+
+  // Reserves the memory for ReadResults and a reply with its result. Fails with kBusy.
+  Result<RequestMemory::Reservation> ReserveResultMemory(const Review& review) const;
 
   // Adds `results`, also while another node adds others. Of two with one ID, that of the later
   // cluster remains, and then the one with the higher "revision", and then the one that has read
@@ -69,7 +73,11 @@ class ReviewStore {
   Result<std::shared_ptr<const FileTable>> ReadFileTable() const;
   // Returns the latest definition first.
   Result<std::vector<FileInfo>> ListFiles(std::string_view purpose, const std::string& id) const;
-  Status MergeResultFile(const FileInfo& file, ReviewResults& results) const;
+  using ResultFilter = std::function<bool(const std::string& id)>;  // Null selects all.
+  Status MergeResultFile(const FileInfo& file, const ResultFilter& is_needed,
+                         ReviewResults& results) const;
+  Result<ReviewResults> ReadSelectedResults(const std::string& review_id,
+                                            const ResultFilter& is_needed) const;
 
   Library& library_;
   LibraryUser user_;

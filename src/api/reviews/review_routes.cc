@@ -292,6 +292,7 @@ RouteResult WriteReview(RequestContext& context) {
 
 ApiResult<HttpResponse> RetrieveReview(RequestContext& context, Library& /*library*/) {
   SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto memory, OpenStore(context).ReserveResultMemory(review));
   return BuildReviewResponse(context, review);
 }
 
@@ -301,6 +302,8 @@ RouteResult ReadAndRunReview(RequestContext& context, bool is_streamed) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(Review review, co_await RunOnLibrary(context, read_review));
   // A run lasts long, and keeps only one copy.
   review.memory = RequestMemory::GetProcessMemory().ReserveBytes(CountTextBytes(review));
+  const auto reserve_memory = [&](Library&) { return store.ReserveResultMemory(review); };
+  SEQSPLIT_ASSIGN_OR_CO_RETURN(const auto memory, co_await RunOnLibrary(context, reserve_memory));
   const auto read_results = [&](Library&) { return ReadCurrentResults(store, review); };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(ReviewResults results, co_await RunOnLibrary(context, read_results));
   co_return co_await RunReview(context, store, review, std::move(results), is_streamed);
@@ -362,6 +365,7 @@ ApiResult<HttpResponse> ExportReview(RequestContext& context, Library& /*library
   SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
   if (review.columns.empty())
     return MakeError(ErrorCode::kInvalidArgument, "The review '{}' is no table.", review.id);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto memory, OpenStore(context).ReserveResultMemory(review));
   SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results,
                             ReadCurrentResults(OpenStore(context), review));
   const std::string format = context.GetRequest().GetQueryValue("format");

@@ -8,7 +8,7 @@
 
 **Rejected.** Making them one person: each record's ID covers its owner. Preferring the linked person: it would sign out somebody who has worked in the new cluster for weeks, and hide that work.
 
-**What the tester of this fix found.** A later merge removed the original membership, and its copy stayed. A copy now names its original and follows its merged changes, until somebody changes the copy.
+**What the tester of this fix found.** A later merge removed the original membership, and its copy stayed. A copy now names its original and follows its merged changes, until somebody changes the copy. It also ends if a source has purged or unlinked that person. And a person whose sessions an admin had just revoked did not count as having the account; they now do.
 
 **Limit.** The other person's private conversations and files need their own key, and their program keys end.
 

@@ -261,7 +261,10 @@ def test_account_with_a_person_in_each_cluster_opens_the_matters_of_both(
     new.run_command("keys", "rotate", old_person_id, "--hand-over-records")
 
 
-def test_later_merge_removes_a_copied_membership(cluster, start_cluster, directory, tmp_path):
+@pytest.mark.parametrize("change", ["removal", "purge", "unlinking"])
+def test_later_merge_removes_a_copied_membership(
+    cluster, start_cluster, directory, tmp_path, change
+):
     username = directory.create_account().username
     ana, ben = LibraryUser(cluster, "Ana"), LibraryUser(cluster, "Ben")
     matter_id = ben.create_matter()
@@ -269,9 +272,20 @@ def test_later_merge_removes_a_copied_membership(cluster, start_cluster, directo
     cluster.run_command("backup", "--output", tmp_path / "first")
     cluster.run_command("people", "link", ana.id, username)
     cluster.run_command("backup", "--output", tmp_path / "second")
-    ben.set_member(matter_id, ana, None)
+    if change == "removal":
+        ben.set_member(matter_id, ana, None)
+    elif change == "purge":
+        cluster.run_command("people", "purge", ana.id)
+    else:
+        cluster.run_command("keys", "rotate", ana.id, "--hand-over-records")
     new = restore_and_confirm(start_cluster, directory, cluster, tmp_path / "first")
-    token = sign_in(new.nodes[0], username)["api_key"]
-    for source, expected_names in ((tmp_path / "second", {"Acme"}), (cluster.directory, set())):
+    node = new.nodes[0]
+    session = sign_in(node, username)
+    new.run_command("keys", "revoke", session["person_id"])  # The person keeps the account.
+    new.run_command("merge", tmp_path / "second")
+    new.run_command("backup", "--output", tmp_path / "own")
+    for source, expected_names in ((tmp_path / "own", {"Acme"}), (cluster.directory, set())):
         new.run_command("merge", source)
-        assert list_matter_names(new.nodes[0], token) == expected_names
+        later_session = sign_in(node, username)
+        assert later_session["person_id"] == session["person_id"]
+        assert list_matter_names(node, later_session["api_key"]) == expected_names

@@ -14,6 +14,8 @@ namespace {
 constexpr auto kRegistry = wire::CatalogEntry::REGISTRY;
 // The key of the membership that a copy follows. Any other write of the copy drops this field.
 constexpr const char* kOriginalField = "original_key";
+// The registry key of the account key for which the copy was made.
+constexpr const char* kAccountKeyField = "original_account_key";
 
 // Returns the keys and memberships that `catalog` has after it has merged `entries`.
 RegistryEntries PreviewRegistry(const Catalog& catalog, const Catalog::Entries& entries) {
@@ -22,8 +24,8 @@ RegistryEntries PreviewRegistry(const Catalog& catalog, const Catalog::Entries& 
   };
   std::map<std::string, std::string> values;
   for (const std::string& prefix :
-       {std::string(kApiKeyRegistryPrefix), FormatCurrentKeyRegistryKey(""),
-        std::string(kMemberKeyPrefix)}) {
+       {std::string(kApiKeyRegistryPrefix), std::string(kRevokedKeyPrefix),
+        FormatCurrentKeyRegistryKey(""), std::string(kMemberKeyPrefix)}) {
     std::ranges::move(catalog.ListRegistry(prefix), std::inserter(values, values.end()));
     std::map<std::string, const wire::CatalogEntry*> winners;
     for (const wire::CatalogEntry& entry : entries) {
@@ -53,18 +55,45 @@ std::vector<WriteRegistryCall> BuildMembershipCopies(const RegistryReader& read_
         {holder.id, member.matter_id, member.role, holder.first_readable_rotation}));
     nlohmann::json fields = nlohmann::json::parse(write.value.value());
     fields[kOriginalField] = FormatMemberKey(key.id, member.matter_id);
+    fields[kAccountKeyField] = key.registry_key;
     write.value = fields.dump();
   }
   return writes;
 }
 
+// True if the source of `batch` has purged or unlinked the person with `account_registry_key`. A
+// source that has the copy `copy_key` has unlinked them only by an earlier ResolveAccountConflicts.
+bool HasEndedLink(const wire::MergeBatch& batch, const std::string& account_registry_key,
+                  const std::string& copy_key) {
+  bool is_revoked = false;
+  RegistryEntries registry;
+  for (const wire::CatalogEntry& entry : batch.entries()) {
+    if (entry.kind() != kRegistry) continue;
+    if (entry.key() == copy_key) return false;
+    is_revoked |= entry.is_tombstone() && entry.key() == account_registry_key;
+    if (!entry.is_tombstone() && (entry.key().starts_with(kApiKeyRegistryPrefix) ||
+                                  entry.key().starts_with(kRevokedKeyPrefix)))
+      registry.emplace_back(entry.key(), entry.value());
+  }
+  if (!is_revoked) return false;
+  std::ranges::sort(registry);
+  const Result<Person> person =
+      FindPerson(ListPeople(MakeRegistryReader(registry)),
+                 GetApiKeyId(account_registry_key.substr(kApiKeyRegistryPrefix.size())));
+  return !person || !person->keys.back().HasDirectoryAccount();
+}
+
 // Applies the changes that `entries` make to the originals of an earlier merge's copies.
-void UpdateMembershipCopies(const Catalog& catalog, const RegistryReader& read_registry,
-                            Catalog::Entries& entries) {
+void UpdateMembershipCopies(const Catalog& catalog, const wire::MergeBatch& batch,
+                            const RegistryReader& read_registry, Catalog::Entries& entries) {
   for (const auto& [key, value] : read_registry(kMemberKeyPrefix)) {
     if (!value.contains(kOriginalField)) continue;
     nlohmann::json copy = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
     if (!copy.is_object() || !copy[kOriginalField].is_string()) continue;
+    if (copy[kAccountKeyField].is_string() && HasEndedLink(batch, copy[kAccountKeyField], key)) {
+      entries.Add(catalog.BuildEntry(kRegistry, key, ""));
+      continue;
+    }
     const std::string original_key = copy[kOriginalField];
     const std::string original_value = ReadExactValue(read_registry, original_key);
     const wire::CatalogEntry* held = catalog.Find(kRegistry, original_key);
@@ -78,17 +107,20 @@ void UpdateMembershipCopies(const Catalog& catalog, const RegistryReader& read_r
 }  // namespace
 
 std::vector<std::string> ResolveAccountConflicts(const Catalog& catalog,
+                                                 const wire::MergeBatch& batch,
                                                  Catalog::Entries& entries) {
   const RegistryEntries registry = PreviewRegistry(catalog, entries);
   const RegistryReader read_registry = MakeRegistryReader(registry);
-  UpdateMembershipCopies(catalog, read_registry, entries);
+  UpdateMembershipCopies(catalog, batch, read_registry, entries);
   std::map<std::string, Principal> holders;  // By account ID.
   std::vector<Principal> new_keys;
-  for (const Principal& key : ListAccountKeys(read_registry)) {
+  for (const Person& person : ListPeople(read_registry)) {
+    const Principal& key = person.keys.back();
+    if (!key.HasDirectoryAccount()) continue;
     if (catalog.Find(kRegistry, key.registry_key) == nullptr) {
-      new_keys.push_back(key);
-    } else {
-      holders.emplace(key.directory.account_id, key);
+      if (person.HasValidKey()) new_keys.push_back(key);
+    } else if (person.HasValidKey() || !holders.contains(key.directory.account_id)) {
+      holders[key.directory.account_id] = key;  // A sign-in replaces a revoked account key.
     }
   }
   std::vector<std::string> warnings;

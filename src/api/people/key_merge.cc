@@ -229,7 +229,7 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     if (key && IsApiKeyEntry(entry) && !MergeKeyEntry(catalog, *key, entry)) continue;
     entries.Add(std::move(entry));
   }
-  std::ranges::move(ResolveAccountConflicts(catalog, entries), std::back_inserter(warnings));
+  std::ranges::move(ResolveAccountConflicts(catalog, batch, entries), std::back_inserter(warnings));
   return entries;
 }
 

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
 import pytest
+from known_issues import poll_until
 from library_support import LibraryUser, encode_form
 from local_cluster import BINARY_PATH, LocalNode, wait_until
 from review_support import MatterEditor
@@ -175,11 +176,12 @@ def test_waiting_deletions_delay_no_read(start_cluster):
 
 
 @pytest.fixture
-def network():
-    """Returns a testbed, its three nodes and an editor."""
+def network(request):
+    """Returns a testbed, its nodes and an editor. The parameter is the node count, by default 3."""
     if os.geteuid() != 0:
         pytest.skip("network namespaces need root")
-    options = {"model": "random:tiny", "node_count": 3, "thread_count": 1, "pins_cpus": False}
+    options = {"model": "random:tiny", "thread_count": 1, "pins_cpus": False}
+    options["node_count"] = getattr(request, "param", 3)
     options |= {"profile_name": "wired", "binary_directory": BINARY_PATH.parent}
     with Testbed.start(f"test-{uuid.uuid4().hex}", **options) as testbed, testbed.enter_host():
         description = testbed.describe_cluster()
@@ -231,22 +233,44 @@ def test_slow_upload_undoes_no_change_of_the_file_of_its_repeat(network, deletes
         assert listed_attributes == ([] if deletes_file else [{"state": "signed"}])
 
 
-def test_abandoned_batch_stops_and_its_repeat_completes_it(network):
+def test_overlapping_uploads_to_one_path_both_add_their_attributes(network):
     testbed, nodes, editor = network
-    file_ids = [editor.user.upload_file(None, b"Rent %d" % index)["id"] for index in range(4)]
+    content = os.urandom(5 << 20)
+
+    def upload_file(index, **attributes):
+        attributes = json.dumps({"path": "a.txt", **attributes})
+        with testbed.enter_host(f"node{index}"):
+            editor.user.upload_file(
+                editor.matter_id, content, node=nodes[index], attributes=attributes
+            )
+
+    for index in (1, 2):
+        testbed.set_link(f"node{index}", rate_mbit=10)
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(upload_file, 1, client="Acme")
+        time.sleep(3)  # The second upload then takes the lock over, and ends later.
+        upload_file(2, state="signed")
+        first.result()
+    (file,) = editor.list_files()
+    assert file["attributes"].keys() == {"path", "client", "state"}
+
+
+@pytest.mark.parametrize("network", [5], indirect=True)
+def test_abandoned_batch_restores_no_file_that_was_deleted_after_its_repeat(network):
+    testbed, nodes, editor = network
+    file_ids = [editor.user.upload_file(None, os.urandom(size))["id"] for size in (4, 12 << 20)]
     path, body = f"/v1/vector_stores/{editor.matter_id}/file_batches", {"file_ids": file_ids}
     headers = {"Idempotency-Key": "first", "Authorization": f"Bearer {editor.user.api_key}"}
-    testbed.set_link("node2", delay_ms=150)
-    connection = http.client.HTTPConnection(nodes[2].url.removeprefix("http://"))
+    testbed.set_link("node4", rate_mbit=10)
+    connection = http.client.HTTPConnection(nodes[4].url.removeprefix("http://"))
     connection.request("POST", path, json.dumps(body), headers)
     wait_until(editor.list_files)
+    time.sleep(1)  # The node is reading the parts of the large file that it lacks.
     connection.close()
-    testbed.set_link("node2", delay_ms=0)
-    time.sleep(3)
-    # A later write of this file would undo its deletion after the repeat.
-    assert file_ids[-1] not in editor.user.list_file_ids(editor.matter_id)
     editor.request_json("POST", path, body, headers=headers)
-    assert editor.user.list_file_ids(editor.matter_id) == set(file_ids)
+    editor.user.delete_file(editor.matter_id, file_ids[1])
+    testbed.set_link("node4", rate_mbit=1000)
+    assert not poll_until(lambda: file_ids[1] in editor.user.list_file_ids(editor.matter_id), 5)
 
 
 def test_edits_beside_a_broken_link_succeed_and_a_cut_off_one_is_called_unconfirmed(network):

@@ -266,12 +266,34 @@ ApiResult<FileInfo> StoreConversion(const RequestContext& context, Library& libr
   return file;
 }
 
+// An upload that ends after an overlapping one hides that one's blob. Unless the file has been
+// updated since, this adds the attributes that only that blob has. `manifests` are the file's.
+Status AddHiddenAttributes(const LibraryUser& user, Library& library,
+                           const std::vector<FileInfo>& manifests) {
+  if (manifests.size() < 2) return {};
+  const FileInfo &current = manifests.back(), &hidden = manifests[manifests.size() - 2];
+  if (std::ranges::count(manifests, current.blob_id, &FileInfo::blob_id) > 1 ||
+      !hidden.successor_blob_id.empty())
+    return {};
+  json attributes = json::parse(hidden.attributes_json);
+  attributes.update(json::parse(current.attributes_json));
+  if (attributes == json::parse(current.attributes_json) || !AreValidAttributes(attributes))
+    return {};
+  SEQSPLIT_RETURN_IF_ERROR(
+      library.UpdateFile(user, current.owner_id, current.id, [&](FileInfo& file) {
+        if (file.manifest_id == current.manifest_id) SetAttributes(file, attributes.dump());
+        return Status();
+      }));
+  return {};
+}
+
 // `stored` is the result of `upload`, which a repeat has overtaken with another blob. The upload
 // counts as the earlier one, so it sets no attribute that the repeat or a later update has set.
 Result<FileInfo> AddOmittedAttributes(const LibraryUser& user, Library& library, Upload upload,
                                       const FileInfo& stored) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto manifests,
                             ListAllManifests(library.GetClient(), stored.owner_id, stored.id));
+  SEQSPLIT_RETURN_IF_ERROR(AddHiddenAttributes(user, library, manifests));
   json attributes = json::parse(upload.file.attributes_json);
   for (const FileInfo& manifest : manifests) {
     if (manifest.blob_id != manifests.back().blob_id) continue;

@@ -10,4 +10,4 @@
 
 **Limit.** A source that differs from the cluster by over 32 MiB of such entries still gets 503, and needs `init --restore`.
 
-**Test.** `MergeProposesNoEntryThatTheCatalogHas`.
+**Tests.** `MergeProposesNoEntryThatTheCatalogHas`, and the expected failure `test_merge_adds_more_entries_than_a_frame_holds`.

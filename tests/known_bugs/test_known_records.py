@@ -15,3 +15,10 @@ def test_bulk_deletion_during_an_upgrade_keeps_later_records_of_a_predecessor():
     output = run_disabled_test("replication_test", "MarkerOfAnUnfinishedUpgradeKeepsLaterRecords")
     check_known_issue("the later record is erased" not in output, output)
     assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("one decision has all registry entries that a merge adds")
+def test_merge_adds_more_entries_than_a_frame_holds():
+    output = run_disabled_test("catalog_test", "MergeAddsMoreEntriesThanAFrameHolds")
+    check_known_issue("a message exceeds a frame" not in output, output)
+    assert "PASSED  ] 1 test" in output

@@ -158,6 +158,27 @@ TEST(CatalogChangeTest, MergeProposesNoEntryThatTheCatalogHas) {
   EXPECT_LT(cluster.sent_byte_count - start_byte_count, 500'000);
 }
 
+TEST(CatalogChangeTest, DISABLED_MergeAddsMoreEntriesThanAFrameHolds) {
+  TestCluster cluster(2);
+  bool has_exceeded_frame = false;
+  cluster.drops_message = [&](int, int, const wire::ReplicationMessage& message) {
+    has_exceeded_frame |= message.ByteSizeLong() > (32 << 20);
+    return false;
+  };
+  const auto request = std::make_shared<MergeRequest>();
+  for (int index = 0; index < 34; ++index) {
+    wire::CatalogEntry& entry = *request->batch.add_entries();
+    entry.set_kind(wire::CatalogEntry::REGISTRY);
+    entry.set_key(fmt::format("matter/{}", index));
+    entry.set_value(std::string(1 << 20, 'v'));
+  }
+  request->build_entries = [](const Catalog&, const wire::MergeBatch& batch) {
+    return batch.entries();
+  };
+  cluster.Call(0, MergeCall{request});
+  EXPECT_FALSE(has_exceeded_frame) << "a message exceeds a frame";
+}
+
 TEST(CatalogChangeTest, SlowProposerGetsASlotWhileAnotherProposesContinuously) {
   TestCluster cluster(3);
   // Node 1 starts a change whenever node 0 has sent a prepare request, and wins that slot.

@@ -10,4 +10,6 @@
 
 **Cost.** Up to 16 more registry entries for each person and restore. After a merge a person can have over 16 keys, and creates none until they have fewer. A node of 0.3.0 accepts these keys, but still fills the first cluster's slots.
 
+**Limit.** If a node of 0.3.0 has created the restored cluster's key, the old cluster's key in that slot is still dropped. That slot has no trace of a revocation, so the rejected move is the only remedy.
+
 **Test.** `test_merge_keeps_the_later_program_keys_of_both_clusters`.

@@ -8,11 +8,13 @@ import pytest
 from api_support import CHAT_PATH, build_chat_body
 from backups import test_released_library
 from backups.test_library_released_nodes import upgrade_nodes
+from directory_support import LocalDirectory, get_key_status, sign_in
 from known_issues import check_known_issue, mark_known_issue
 from library.test_file_contexts import TEXT_BYTE_COUNT, generate_text
 from library_support import LibraryUser
 from local_cluster import LocalCluster, wait_until
 from reviews.test_removed_rows import LEASE, PATH, SALARIES, list_step_ids, write_table
+from sign_in.test_restored_credentials import restore_and_confirm
 
 pytestmark = test_released_library.pytestmark
 
@@ -91,3 +93,27 @@ def test_private_text_is_cached_only_for_its_author(office):
     wait_until(lambda: count_cached_tokens(office.ana) > TEXT_BYTE_COUNT)
     cached_count = count_cached_tokens(office.ben)
     check_known_issue(cached_count < 64, cached_count)
+
+
+@mark_known_issue("0.3.0 has put the keys of both clusters into one slot")
+def test_merge_keeps_a_later_program_key_of_each_cluster(start_cluster, tmp_path, monkeypatch):
+    def create_key(cluster):
+        token = sign_in(cluster.nodes[0], username)["api_key"]
+        return cluster.nodes[0].request_json("/v1/me/keys", {"name": "Script"}, api_key=token)
+
+    with LocalDirectory(tmp_path) as directory:
+        monkeypatch.setattr(
+            local_cluster, "BINARY_PATH", test_released_library.RELEASED_BINARY_PATH
+        )
+        old, username = start_cluster(node_count=2), directory.create_account().username
+        directory.configure_cluster(old)
+        sign_in(old.nodes[0], username)
+        old.run_command("backup", "--output", tmp_path / "archive")
+        old_key = create_key(old)
+        new = restore_and_confirm(start_cluster, directory, old, tmp_path / "archive")
+        create_key(new)
+        monkeypatch.undo()
+        upgrade_nodes(new, new.nodes)
+        new.run_command("merge", old.directory)
+        errors = new.run_command("keys", "confirm", old_key["id"], check=False).stderr
+        check_known_issue(get_key_status(new.nodes[0], old_key["api_key"]) == 200, errors)

@@ -8,4 +8,6 @@
 
 **Cost.** None. The command still exits only after the deletion, because a shorter wait would leave the documents' text in the cluster.
 
-**Test.** `test_ask_by_sections_reports_its_deadline_before_it_waits_for_a_paused_node`.
+**What the tester of this fix found.** I had also limited the creation by `--retry-timeout-s`, so with 0 an upload of over 3 s failed without any deadline. Only the deadline limits it now.
+
+**Tests.** `test_ask_by_sections_reports_its_deadline_before_it_waits_for_a_paused_node` and `test_ask_without_retries_waits_for_the_creation_of_its_review`.

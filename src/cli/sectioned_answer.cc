@@ -20,9 +20,9 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
   using std::chrono::milliseconds;
   // An abandoned creation could take effect after the deletion, so a healthy node gets this time.
   constexpr milliseconds kMinCreationTimeout(3000);
-  const auto retry_timeout = std::min(
-      failover.retry_timeout,
-      std::chrono::floor<milliseconds>(failover.end_time - std::chrono::steady_clock::now()));
+  const auto remaining_time =
+      std::chrono::floor<milliseconds>(failover.end_time - std::chrono::steady_clock::now());
+  const auto retry_timeout = std::min(failover.retry_timeout, remaining_time);
   TemporaryReview temporary_review(endpoints, path);
   // The review's deletion can wait for absent nodes, so the failure is reported before it.
   const auto report_failure = [&](const Error& error) {
@@ -32,7 +32,7 @@ Status PrintSectionedAnswer(FailoverOptions failover, std::span<const PromptDocu
   };
   JsonRequest request{
       .method = "PUT", .path = path, .body = std::move(body), .is_idempotent = true};
-  request.timeout = std::clamp(retry_timeout, kMinCreationTimeout, request.timeout);
+  request.timeout = std::clamp(remaining_time, kMinCreationTimeout, request.timeout);
   const Result<json> review = RetryRequest(endpoints, request, retry_timeout);
   if (!review) return std::unexpected(report_failure(review.error()));
   const int section_count = review->value("section_count", 0);

@@ -76,32 +76,50 @@ def test_ask_by_sections_reports_its_deadline_before_it_waits_for_a_paused_node(
     assert elapsed_s < 5
 
 
-@pytest.mark.parametrize("method", [b"PUT", b"DELETE"])
-def test_ask_by_sections_fails_over_while_it_changes_its_review(cluster, tmp_path, method):
-    ana = LibraryUser(cluster, "Ana")
-    address = ("127.0.0.1", urlsplit(cluster.nodes[1].url).port)
+@contextlib.contextmanager
+def start_relay(node, should_forward):
+    """Yields the URL of a relay to `node`. A false `should_forward(chunk)` ends a connection."""
+    address = ("127.0.0.1", urlsplit(node.url).port)
 
     class Relay(socketserver.BaseRequestHandler):
-        """Relays a connection to the second node until the client sends `method` for a review."""
-
         def handle(self):
             with contextlib.suppress(OSError), socket.create_connection(address) as upstream:
                 peers = {self.request: upstream, upstream: self.request}
                 while True:
                     source = select.select(list(peers), [], [])[0][0]
                     chunk = source.recv(65536)
-                    if not chunk or chunk.startswith(method + b" /v1/reviews"):
+                    if not chunk or not should_forward(chunk):
                         return
                     peers[source].sendall(chunk)
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        url = f"http://127.0.0.1:{server.server_address[1]}"
+        yield f"http://127.0.0.1:{server.server_address[1]}"
+        server.shutdown()
+
+
+@pytest.mark.parametrize("method", [b"PUT", b"DELETE"])
+def test_ask_by_sections_fails_over_while_it_changes_its_review(cluster, tmp_path, method):
+    ana = LibraryUser(cluster, "Ana")
+    prefix = method + b" /v1/reviews"
+    with start_relay(cluster.nodes[1], lambda chunk: not chunk.startswith(prefix)) as url:
         command = build_ask_command(ana, tmp_path, reviews.LONG_TEXT, "--url", url)
         result = subprocess.run(command, capture_output=True, timeout=300)
-        server.shutdown()
     assert result.returncode == 0, result.stderr
     assert ana.request_json("GET", "/v1/reviews")["data"] == []
+
+
+def test_ask_without_retries_waits_for_the_creation_of_its_review(cluster, tmp_path):
+    def delay_creation(chunk):
+        time.sleep(5 if chunk.startswith(b"PUT /v1/reviews") else 0)
+        return True
+
+    ana = LibraryUser(cluster, "Ana")
+    command = build_ask_command(ana, tmp_path, reviews.LONG_TEXT, "--retry-timeout-s", "0")
+    with start_relay(ana.node, delay_creation) as url:
+        command[command.index(ana.node.url)] = url
+        result = subprocess.run(command, capture_output=True, timeout=300)
+    assert b"reading it in" in result.stderr
 
 
 def test_cell_is_read_after_its_owner_is_a_member_again(cluster):

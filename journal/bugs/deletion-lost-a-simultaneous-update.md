@@ -8,6 +8,6 @@
 
 **Rejected.** Taking the lock in the callers: two opposite replacements would each hold one file's lock and wait for the other's. Holding it while the new file is stored: that can take longer than a lock lasts.
 
-**Cost.** One lock, which is two ordered changes, for each deletion by `sync` and each new conversion. Other deletions take none.
+**Cost.** One lock, which is two ordered changes, for each deletion by `sync` and each new conversion. Other deletions take none. On six nodes of a busy host, `sync` deleted 199 files in 19.5 s instead of 3.5 s (one run each, by the tester of this fix).
 
 **Tests.** `tests/library/test_overlapping_removals.py`.

@@ -10,6 +10,8 @@
 
 **Wrong guess.** That a step with a deleted tag gets 404. It got a retryable error after its prefill, so the run repeated it forever. The run now checks the marker before each attempt.
 
-**Limit.** A row that 0.3.0 added has no tag, and neither has one in a table that a node of 0.3.0 has edited.
+**What the tester of this fix found.** A merge can add the marker of a row that this cluster has kept. Its later steps then had no tag, and outlasted its removal. They now have the tag with this cluster's restore version, which a removal marks too.
+
+**Limit.** A row that 0.3.0 added has no tag, and neither has one in a table that a node of 0.3.0 has edited or run.
 
 **Tests.** `tests/reviews/test_removed_rows.py`.

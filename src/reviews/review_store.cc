@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <unordered_set>
 
 #include "cluster/library_keys.h"
+#include "cluster/merge/merge_rules.h"
 #include "library/blob_records.h"
 #include "library/object_deletions.h"
 #include "reviews/stored_object.h"
@@ -235,14 +237,27 @@ Status ReviewStore::DeleteDefinition(std::string_view purpose, const std::string
   return library_.GetRevisionAllocator().RunExclusively(owner_id_, id, 0, delete_files);
 }
 
+std::string FormatRestoredStepTag(const std::string& step_tag, int64_t restore_version) {
+  return fmt::format("{}_{}", step_tag, restore_version);
+}
+
 Status ReviewStore::DeleteSteps(const std::vector<std::string>& step_tags) const {
   if (step_tags.empty()) return {};
-  RegistryChange change;
-  for (const std::string& tag : step_tags)
-    change.conversation_deletions.push_back(
-        {.principal = GetBlobPrincipal(owner_id_), .conversation = tag});
-  return library_.GetClient().ChangeRegistry(nullptr,
-                                             [=](const RegistryReader&) { return change; });
+  const auto build_change =
+      [step_tags, principal = GetBlobPrincipal(owner_id_)](const RegistryReader& read_registry) {
+        RegistryChange change;
+        const RegistryEntries restores = read_registry(kRestoreKeyPrefix);
+        for (const std::string& tag : step_tags) {
+          change.conversation_deletions.push_back({.principal = principal, .conversation = tag});
+          for (const auto& [key, digits] : restores) {
+            change.conversation_deletions.push_back(
+                {.principal = principal,
+                 .conversation = FormatRestoredStepTag(tag, std::atoll(digits.c_str()))});
+          }
+        }
+        return change;
+      };
+  return library_.GetClient().ChangeRegistry(nullptr, build_change);
 }
 
 Status ReviewStore::MergeResultFile(const FileInfo& file, const ResultFilter& is_needed,

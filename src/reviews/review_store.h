@@ -22,6 +22,9 @@ struct StoredDefinition {
 // Returns whether `result` is a cell that failed because FindDocumentFile found no file.
 bool IsMissingFileCell(const nlohmann::json& result);
 
+// Returns the tag that a restored cluster uses once a merge has added the marker of `step_tag`.
+std::string FormatRestoredStepTag(const std::string& step_tag, int64_t restore_version);
+
 class ReviewStore {
  public:
   // `owner_id` is the ID of `user`, or of a matter that `user` may read.

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from api_support import SLOW_MODEL
+from backups.restore_support import stop_nodes
 from library_support import LibraryUser
 from local_cluster import wait_until
 from store_support import find_record_key, has_stored_bytes
@@ -57,3 +58,21 @@ def test_run_stores_no_step_of_a_row_that_is_removed_meanwhile(start_cluster):
         run.result()
     assert list_step_ids(ana, "471100") == []
     assert len(ana.request_json("GET", PATH)["results"]) == 1
+
+
+def test_row_that_a_merged_cluster_had_removed_is_run_and_erased(start_cluster, tmp_path):
+    old = start_cluster(node_count=2)
+    ana = LibraryUser(old, "Ana")
+    write_table(ana, [LEASE, SALARIES])
+    old.run_command("backup", "--output", tmp_path / "archive")
+    write_table(ana, [LEASE])
+    stop_nodes(old)
+    new = start_cluster("--restore", tmp_path / "archive", name="new", node_count=2)
+    new.run_command("keys", "confirm", "--all")
+    ana.node = new.nodes[0]
+    write_table(ana, [LEASE, SALARIES], "Is there a term?")
+    new.run_command("merge", old.directory)
+    ana.request_json("POST", f"{PATH}/run", {})
+    assert list_step_ids(ana, "471100")
+    write_table(ana, [LEASE])
+    assert list_step_ids(ana, "471100") == []

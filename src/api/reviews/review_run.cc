@@ -241,9 +241,10 @@ class ReviewRun {
   // `step` cannot wait, so it is replayed with one more answer each time, until it requests none.
   // Returns its result with "response_ids" and "is_truncated". A failure that is neither the step's
   // own nor the deletion of its file also ends the run. Fails with kCancelled if an edit has
-  // removed the document with `step_tag`.
+  // removed the document with `document_tag`.
   Awaitable<Result<json>> RunStep(const Step& step, const ReviewStep& source,
-                                  std::string step_tag = "") {
+                                  std::string document_tag = "") {
+    std::string step_tag = document_tag;
     std::vector<Result<ModelAnswer>> answers;
     json details = {{"response_ids", json::array()}};
     int erasure_count = 0;
@@ -273,10 +274,15 @@ class ReviewRun {
       } else {
         if (reply.error().status == 404 && !step_tag.empty()) {
           const bool is_removed = co_await RunOnLibrary(
-              context_, [&](Library&) { return IsDocumentRemoved(step_tag); });
+              context_, [&](Library&) { return IsDocumentRemoved(document_tag); });
           if (is_removed) co_return MakeError(ErrorCode::kCancelled, "the document is removed");
-          step_tag.clear();  // A merge can add the marker of another cluster's removal.
-          continue;
+          // A merge can add the marker of another cluster's removal.
+          const Result<int64_t> restore_version =
+              co_await RunOnLibrary(context_, std::mem_fn(&Library::ReadRestoreVersion));
+          if (step_tag == document_tag && restore_version.value_or(0) > 0) {
+            step_tag = FormatRestoredStepTag(document_tag, restore_version.value());
+            continue;
+          }
         }
         if (reply.error().status == 404 && source.file) {
           const Result<FileInfo> file = co_await RunOnLibrary(

@@ -608,3 +608,4 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [`sync` could not upload large files over a slow link](sync-timed-out-on-a-slow-link.md)
 - [An upload added its file 10 s after its person had lost access](upload-outlasted-lost-access.md)
 - [A large table lost its cells and verdicts, and its reads exceeded the memory bound](large-table-lost-its-results.md)
+- [Each connection to the directory leaked 8 KB](directory-connections-leaked-memory.md)

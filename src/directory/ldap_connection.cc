@@ -161,9 +161,16 @@ Result<LdapConnection> LdapConnection::Open(const std::string& url,
   connection.watchdog_ = std::make_shared<SocketWatchdog>(socket, stop_token);
   const int code = address->uses_start_tls ? ldap_start_tls_s(handle, nullptr, nullptr)
                                            : ldap_install_tls(handle);
-  if (code == LDAP_SUCCESS) return connection;
+  if (code != LDAP_SUCCESS) {
+    return connection.MakeLdapError(
+        "TLS, which needs a valid certificate for this host name from the configured CA,", code);
+  }
+  // With GnuTLS, the library ignores a minimum version, and leaks memory for each cipher suite.
+  const std::string tls_version = GetTextOption(handle, LDAP_OPT_X_TLS_VERSION);
+  if (tls_version.ends_with("1.2") || tls_version.ends_with("1.3")) return connection;
   return connection.MakeLdapError(
-      "TLS, which needs a valid certificate for this host name from the configured CA,", code);
+      fmt::format("TLS, which needs version 1.2 or later and got {},", tls_version),
+      LDAP_CONNECT_ERROR);
 }
 
 // These options override those of ldap.conf and of the environment.
@@ -173,7 +180,6 @@ Status LdapConnection::ConfigureTls(const std::string& ca_certificates) {
   const std::string path =
       ca_certificates.empty() ? kSystemCertificatesPath : fmt::format("/proc/self/fd/{}", file);
   const int verification = LDAP_OPT_X_TLS_DEMAND;
-  const int min_version = LDAP_OPT_X_TLS_PROTOCOL_TLS1_2;
   const int is_server = 0;
   const auto set_option = [&](int option, const void* value) {
     return ldap_set_option(handle_.get(), option, value) == LDAP_OPT_SUCCESS;
@@ -182,9 +188,6 @@ Status LdapConnection::ConfigureTls(const std::string& ca_certificates) {
       write(file, ca_certificates.data(), ca_certificates.size()) == std::ssize(ca_certificates) &&
       set_option(LDAP_OPT_X_TLS_REQUIRE_CERT, &verification) &&
       set_option(LDAP_OPT_X_TLS_CACERTFILE, path.c_str()) &&
-      (GetTextOption(nullptr, LDAP_OPT_X_TLS_PACKAGE) == "GnuTLS"
-           ? set_option(LDAP_OPT_X_TLS_CIPHER_SUITE, "NORMAL:-VERS-TLS1.0:-VERS-TLS1.1")
-           : set_option(LDAP_OPT_X_TLS_PROTOCOL_MIN, &min_version)) &&
       set_option(LDAP_OPT_X_TLS_NEWCTX, &is_server);
   close(file);
   if (is_configured) return {};

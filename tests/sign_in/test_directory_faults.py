@@ -67,6 +67,15 @@ def test_configuration_that_does_not_work_is_refused_with_its_cause(cluster, dir
     assert cluster.nodes[0].request_json("/v1/admin/directory") == expected
 
 
+@pytest.mark.parametrize(("version", "is_accepted"), [("1.1", False), ("1.2", True)])
+def test_directory_needs_tls_1_2(cluster, directory, version, is_accepted):
+    directory.start_server(f"TLSCipherSuite NORMAL:-VERS-ALL:+VERS-TLS{version}")
+    for url in (directory.url, directory.start_tls_url):
+        result = directory.configure_cluster(cluster, check=False, server=url)
+        assert (result.returncode == 0) == is_accepted, result.stderr
+        assert is_accepted or "needs version 1.2" in result.stderr
+
+
 def test_start_tls_replicas_and_other_group_classes(cluster, directory):
     node, accounts = cluster.nodes[0], [directory.create_account(group_dn=None) for _ in range(2)]
     accounts.append(directory.create_account())

@@ -40,4 +40,4 @@ A first or last column is now read by itself if it is wrapped prose, is drawn ap
 
 **Scans** have no order of drawing. There, sentences must run on past at least half of the table's rows, whereas remarks start again in each. Its lines must also be full: the tester of the fixes found that the first version took remarks in lower case below a heading. A merged cell of remarks is then read by itself too, which is right. Of 350 scanned pages of generated letters and invoices, no column of remarks left its rows.
 
-**Still open.** In a scan, prose whose lines mostly start with capitals, or that continues in the table's own column, stays in its printed lines. Tests: `test_prose_beside_a_table_is_not_interleaved` and the next.
+**Still open.** The tester then showed such remarks without a heading, so the rule was undone for lines that are all on the baselines of rows. In a scan, such prose, and prose whose lines mostly start with capitals, or that continues in the table's own column, stays in its printed lines. Tests: `test_prose_beside_a_table_is_not_interleaved` and the next.

@@ -21,7 +21,7 @@ from documents.test_documents_pdf_layout import (
     draw_tick_between_lines,
     export_watermarks,
 )
-from documents.test_documents_pdf_rows import convert_cells, scan_cells
+from documents.test_documents_pdf_rows import CHARGES, PROSE, convert_cells, scan_cells
 from documents.test_documents_pdf_scans import (
     draw_clauses_and_word,
     draw_scribble,
@@ -284,3 +284,10 @@ def test_amount_that_becomes_a_word_is_the_only_change(tmp_path):
     changes = [(item["old_text"], item["new_text"]) for item in compare_contents(tmp_path, *files)]
     assert "Included" in str(changes)
     check_known_issue(changes == [("$50", "Included")], changes)
+
+
+@mark_known_issue("a column of remarks has the same pixels")
+def test_scanned_prose_on_the_baselines_of_a_table_is_not_interleaved():
+    text = scan_cells([(72, 700, PROSE), (330, 700, CHARGES[0]), (430, 700, CHARGES[1])])["text"]
+    assert "| Heat | $80 |" in text
+    check_known_issue(" ".join(PROSE) in " ".join(text.split()), text)

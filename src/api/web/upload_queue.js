@@ -110,7 +110,11 @@ class UploadQueue extends EventTarget {
     // With any named encoding, the node replaces an equal stored file once it has stored the new one.
     const path = formatMatterPath(this.matter.id, "files") + (source.encoding ? `?encoding=${source.encoding}` : "");
     const file = await this.client.requestJson("POST", path, form);
-    if (source.replacedId) this.#announceChange(source.replacedId, null);
+    if (source.replacedId) {
+      // The earlier file stays if its path has changed.
+      const earlierPath = formatMatterPath(this.matter.id, "files", source.replacedId);
+      this.#announceChange(source.replacedId, await this.client.requestJson("GET", earlierPath).catch(() => null));
+    }
     this.#announceChange(file.id, file);
     if (file.status === "failed") this.#reportUnreadFile(source, file);
     else await this.#reportWarnings(source, file);

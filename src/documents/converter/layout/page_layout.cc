@@ -265,6 +265,13 @@ std::vector<TextLine> OrderColumns(std::span<const TextRow> rows,
 // remarks of a table start again in each row.
 bool DoSentencesSpanRows(std::span<const TextRow> prose_lines,
                          std::span<const TextRow> table_rows) {
+  // One line beside each row can be its remark.
+  const auto is_beside_row = [&](const TextRow& line) {
+    return std::ranges::any_of(table_rows, [&](const TextRow& row) {
+      return std::abs(line[0].box.bottom - row[0].box.bottom) < kAlignmentTolerance;
+    });
+  };
+  if (std::ranges::all_of(prose_lines, is_beside_row)) return false;
   // A heading, and most remarks, leave room for the next line's first word.
   const double width = GetBounds(prose_lines).GetWidth();
   const auto is_unwrapped = [&](const TextRow& line, const TextRow& next) {

@@ -38,6 +38,7 @@ An issue without a row here was not attempted for lack of time.
 | An old follow-up that starts with a summary | No key links it to the turn, so only the latest records are read ([deletion-missed-summarized-follow-ups.md](deletion-missed-summarized-follow-ups.md)) |
 | A leading zero, or a point, in a numeric property | A delivered token cannot be retracted, and forcing digits replaces right values ([leading-zero-ended-a-number.md](leading-zero-ended-a-number.md), [number-instruction-replaced-right-values.md](number-instruction-replaced-right-values.md)) |
 | Jobs that are planned again at a worker's parent | A fix removed only a third of the stalls, and was dropped ([jobs-replanned-without-a-fault.md](jobs-replanned-without-a-fault.md)) |
+| A copy of a table's first row at the top of a page | A repeated heading has the same text ([comparison-listed-page-layout.md](comparison-listed-page-layout.md)) |
 | Pauses without a copy | The context has to be fetched or recomputed, at the speed of the links and CPUs. [Spares on disk](../faults-at-full-load.md) cover two lost machines in the simulator, but not every 3-3 partition |
 
 ## Without an expected failure
@@ -46,7 +47,6 @@ An issue without a row here was not attempted for lack of time.
 |---|---|
 | The calibration tables of 0.3.0, and an earlier release's neutral parameter | Not written for lack of time. Each needs that release's program in that state |
 | A joining node of 0.3.0 that fails | It depends on the order of the catalog's pages |
-| A merge of over 32 MiB of differing entries | It needs 3,700 matters and 50 s |
 | Reads of the last second before a machine's crash | The test would have to crash the host ([crash-lost-audited-reads.md](crash-lost-audited-reads.md)) |
 | A disabled account in a directory outage; an admin's access; the audit log's names, omitted sign-ins and repeated entries; a faulty worker's tokens before its audit; a merged person's private records; pairs of conditions without a score; a matter's fair share | By design, so no other result is specified. An outage must not sign the office out, a client without a key must not fill the log, and an audit before each token would double the work |
 | A `background` request after its 503 | A node that is cut off cannot know the outcome. `tests/api/test_unsafe_retries.py` asserts that the reply says so |
@@ -54,8 +54,9 @@ An issue without a row here was not attempted for lack of time.
 | Missed clauses, greetings that end a selection, invented and miscopied values, passages without a shared word, false findings of `check` | Error rates of real models or on real contracts, which the manual measures |
 | Lost leases and stalls; the pause on a falling link; memory with two machines off and in a backup | They depend on real machines' speed or on 200,000 records, and a test of seconds either misses them or fails under load |
 | Small bodies and schemas beyond a small budget; a conversation past the 7-bit step | Derived from the code and the 8B model's table, and not reproduced |
-| A session from a clock that was ahead, if every node restarts | Derived from the fix, whose timers are in memory ([refused-session-became-valid.md](refused-session-became-valid.md)) |
 | A bulk deletion after hung disks and a wrong clock; a turn's deletion after 100 others on Wi-Fi | Derived from the code, and not reproduced |
+| The memory of a large table's edit | It needs 32,000 cells and minutes |
+| Slow downloads on a full budget; duplicates of concurrent syncs; a 404 that names a response; a merged person's missing matters | Derived from the code or seen in a load, and not written for lack of time |
 | 32 deletions of turns at once | It depends on the machine's speed |
 | The issues under "Tests" | They concern the tests themselves |
 

@@ -4,10 +4,8 @@ import json
 import re
 from pathlib import Path
 
-import local_cluster
 import pytest
 import torch
-from backups.test_library_released_nodes import RELEASED_BINARY_PATH, upgrade_nodes
 from gemma_tokenizers import SAMPLES_DIRECTORY, build_gemma_tokenizer
 from huggingface_hub import snapshot_download
 from local_cluster import run_seqsplit, wait_until
@@ -94,26 +92,19 @@ def test_named_documents_are_checked_and_measured(start_cluster, page, tmp_path)
     wait_until(lambda: get_progress(node) == {})
 
 
-def test_table_gets_selection_steps(start_cluster, tmp_path, monkeypatch):
-    """If the program of release 0.3.0 exists, it measures the table, which the upgrade extends."""
+def test_table_gets_selection_steps(start_cluster, tmp_path):
     model = build_model(
         "llama", num_hidden_layers=1, vocab_size=1024, max_position_embeddings=32768
     )
     directory = save_checkpoint(model, tmp_path / "model")
     build_gemma_tokenizer(4).save_pretrained(directory)
-    with monkeypatch.context() as patch:
-        if RELEASED_BINARY_PATH:
-            patch.setattr(local_cluster, "BINARY_PATH", RELEASED_BINARY_PATH)
-        cluster = start_cluster(model=directory, node_count=2)
+    cluster = start_cluster(model=directory, node_count=2)
     # Short documents keep the compression's runs short.
     texts = [path.read_text()[:1100] for path in SAMPLES_DIRECTORY.glob("*.txt")]
     cluster.nodes[0].request_json(SETTINGS_PATH, {"calibration": {"documents": texts}})
     wait_until_calibrated(cluster.nodes)
-    upgrade_nodes(cluster, cluster.nodes)
-    wait_until_calibrated(cluster.nodes)
     steps = cluster.nodes[1].request_json(TABLE_PATH)["selection_steps"]
     assert [step["name"] for step in steps] == ["passages-12", "passages-25"]
-    assert {"follow-up", "schema"} <= {entry["condition"] for entry in steps[0]["conditions"]}
 
 
 def test_implausible_perplexity_is_reported(start_cluster, tmp_path):

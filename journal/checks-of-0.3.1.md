@@ -33,6 +33,21 @@ The testers judged these changed tests weaker than their predecessors:
 
 A weaker test of a PDF's single label was restored as an expected failure, and one of running tables got its earlier load back.
 
+## The third series
+
+Three testers tried 05111505 for an hour, and found 26 bugs: 7 under load and faults, 6 in the operator's tools and 13 in the clients. Three were regressions from 0.3.0: a very large table lost its verdicts, a slow upload reverted attributes,
+and upgraded nodes omitted files during an upgrade. The token path had no violation, also in the three failures of 25 sessions with 12,000 tokens on shaped links. Each trigger failed again in the lead developer's rerun, and each control passed.
+All have a fix. That of leading zeros, of negative amounts, of a cell's lines, of bullet levels, of quoted mail lines and of a large merge is partial, Word's text boxes and drawn lines only get a warning, and its tab stops are unchanged.
+
+Three more testers tried those fixes for 45 minutes, and found 23 bugs, of which 18 were regressions. All were repaired but two small ones: `compare` lists an unchanged amount beside one that becomes a word, and a row that is removed and added again names erased steps.
+The lead developer did not rerun these finds. The last repairs, and the fix of the directory's leak, had no tester.
+
+Fixes that no tester tried on the real programs: cloned drives, audits of a faulty worker, the scores of follow-ups with real models, a bulk deletion after a restore by 0.3.0, a merge of a large registry, a merged audit period,
+the 64 missed slots, `extract` after OCR is installed, and the page's Copy, confirmation and hand-over.
+
+Second readers compared the tests that the second series had changed with their predecessors. The route walk's audit check, the German request, the trial's bulk deletion and the removal's gap were weaker, and are strict again. "1.975,50 €" checks an answer again.
+Of this series' changes, `number_instruction_test.cc` is weaker by design, because an ambiguous number now gets both of its values. The expected failure of a large setting is no longer strict, because it passes in most runs.
+
 ## Failed runs
 
 | Run | What failed | Cause |
@@ -53,8 +68,15 @@ A weaker test of a PDF's single label was restored as an expected failure, and o
 | New tests before they landed | A session's clock offset, a FUSE mount's name, an empty log file, a stale page element, and others | Errors of the tests. Two were real: a 0.3.0 survivor's markers erased a table, and a merge's deferral missed chains |
 | The script of a worker whose standby is its parent, twice | Its set-up | The starved worker owned too few sessions, so only the simulator shows that fix |
 | Two timings of questions about a clause | Every request was refused | See [where the time goes](where-the-time-goes.md#runs-that-gave-no-table) |
-
-`scripts/sanitize thread` had no report on 05f30b17. Its run with the library, reviews, a worker and a directory was added later.
+| Both sanitizers on 05111505 | Reports of an unlocked mutex and of leaks | [Code that they could not see](bugs/sanitizers-reported-their-own-blind-spots.md) |
+| AddressSanitizer on 2dbe1769 | A leak in the run with a directory. The other test passed, and so did both with ThreadSanitizer | [A real leak](bugs/directory-connections-leaked-memory.md) |
+| The bugs' scripts on 05111505: 149 of 151 | A faulty worker was not excluded after three jobs, in 1 of 4 runs | Probably an audit that passed on the first layer alone, which was reproduced and fixed |
+| The same | The script of a worker whose standby is its parent timed out | Without the bug it searches for 200 s, which was the run's limit. A copy with a smaller model fails on 0.3.0, and passes now |
+| `test_survivor_knows_the_replacements_during_a_backup_hold`, once, and the test of an incomplete archive, 2 of 7 runs | A list just after a restore. The first one's output was lost | A 503 stayed cached for 2 s after the stores had returned. A first guess changed the readiness of `up`, and was undone |
+| A setting of 500 KB at 0.5 Mbit/s, 3 of 18 runs | 503 | It stays a known issue |
+| `test_identifier_with_a_leading_zero_keeps_its_digits` on e996a48a | 10001 for 7102 | The first version of that fix, which was narrowed |
+| Three tests of the released library, twice | They ran a binary from before a rebase | They pass after a build |
+| A first test of an abandoned batch, twice | It passed without its fix | The final one fails without it |
 
 ## Cost
 

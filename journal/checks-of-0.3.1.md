@@ -77,6 +77,9 @@ Of this series' changes, `number_instruction_test.cc` is weaker by design, becau
 | `test_identifier_with_a_leading_zero_keeps_its_digits` on e996a48a | 10001 for 7102 | The first version of that fix, which was narrowed |
 | Three tests of the released library, twice | They ran a binary from before a rebase | They pass after a build |
 | A first test of an abandoned batch, twice | It passed without its fix | The final one fails without it |
+| clang-format, after the last repairs | One test file | It landed without the formatter |
+
+`.ci/run` passed on 23976f89, under load. All 151 scripts of the bugs passed on 0b8c7402.
 
 ## Cost
 

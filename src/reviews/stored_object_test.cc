@@ -9,9 +9,10 @@ TEST(StoredObjectTest, AcceptsTheResultsOfManyEditsOfTheLargestTable) {
   constexpr size_t kCellCount = 300'000;
   std::string bytes = "{";
   for (size_t index = 0; index < kCellCount; ++index) {
-    bytes += '"' + std::to_string(index) +
-             R"(":{"id":"d-c","type":"cell","document_id":"d","column_id":"c","status":"not_found",)"
-             R"("response_ids":[],"restore_version":0},)";
+    bytes +=
+        '"' + std::to_string(index) +
+        R"(":{"id":"d-c","type":"cell","document_id":"d","column_id":"c","status":"not_found",)"
+        R"("response_ids":[],"restore_version":0},)";
   }
   bytes.back() = '}';
   EXPECT_EQ(ParseStoredObject(bytes).size(), kCellCount);

@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <map>
+#include <utility>
 
 #include "selection/text_pattern.h"
 
@@ -31,11 +32,13 @@ constexpr char kUnparsedSuffix[] =
     R"(|\s+(?i:hundred|lakh|crore)|[.,]?\s+0\d\d(?!\d)|T\b)"
     R"(|\s*(?i:mil[hijl](?:[aio]|\xC3)\w*|mill|mille|bill?[ij]o\w+|mrd|mds?|tsd|tr?n|lacs?)\b))";
 
-// A single letter on the next line, as in "B. Term", is no magnitude, nor is that of "m²".
+// A single letter on the next line, as in "B. Term", is no magnitude, nor is that of "m²", or one
+// that starts a term such as "M&A".
 std::string BuildMagnitudePattern() {
   return fmt::format(
       R"((?: *+(?:{0}|[*-]){{0,40}}+(?i:(?:thousand|million|billion|trillion)s?|mio|mil|mln|bil|bln|bn))"
-      R"(|(?![\n\r\f\t]){0}?(?i:mm|mn|k|m|b)(?![\d\xC3-\xDF]|²|³))(?![A-Za-z]))",
+      R"(|(?!{0}[KMB]&[A-Z]))"
+      R"((?![\n\r\f\t]){0}?(?i:mm|mn|k|m|b)(?![\d\xC3-\xDF]|²|³))(?![A-Za-z]))",
       kSpace);
 }
 
@@ -92,6 +95,20 @@ void SetCurrency(std::string_view currency, Amount& amount) {
   }
 }
 
+// Returns whether `after` starts with a label that continues a list in `before`, as the "b" of
+// "a) $500 b) $700" does. It is then no magnitude.
+bool StartsWithListLabel(std::string_view before, std::string_view after) {
+  constexpr size_t kMaxContextByteCount = 300;
+  static const TextPattern kLabel(R"(^(?: |\xC2\xA0)([bkmBKM])([).:]) (?:\$|€|£))");
+  // The last item that starts with an amount, and has no parenthesis.
+  static const TextPattern kItem(R"((?s)\G.*(?<!\S)([A-Za-z])([).:]) (?:\$|€|£)[^()]*+\z)");
+  const auto label = kLabel.FindFirstMatch(after);
+  if (!label) return false;
+  const auto item =
+      kItem.FindFirstMatch(before, before.size() - std::min(before.size(), kMaxContextByteCount));
+  return item && (*item)[1][0] + 1 == (*label)[1][0] && (*item)[2] == (*label)[2];
+}
+
 }  // namespace
 
 bool EndsWithLossParenthesis(std::string_view text) {
@@ -125,21 +142,48 @@ bool HasDetachedMinus(std::string_view before, std::string_view after) {
       .has_value();
 }
 
+SignMarker FindSignMarker(std::string_view before, std::string_view after) {
+  using enum SignMarker::Type;
+  constexpr size_t kMaxContextByteCount = 32;
+  // "minus" is a sign only if no operand precedes it, which the first group shows.
+  static const TextPattern kSignWord(
+      R"((?i)(?:([|\t:=]|\b(?:is|are|was|were|be|been|of|to|at|from|(?-i:a)|equals))[\s*_]*+)?)"
+      R"(\b(minus|(negative))(?:[\s*_]|\xC2\xA0)*+\z)");
+  static const TextPattern kClosingBracket(R"(^(?: ?(?:€|%|[A-Za-z]{1,8}))?>)");
+  // Before a name, "Dr" and "DR." are a title.
+  static const TextPattern kAccountSide(fmt::format(
+      R"(^(?: ?€| [mb]illion)?(?:[ *]|\xC2\xA0){{0,3}}(CR|Cr|DR(?!(?=\.){0}[A-Z]{{2}})|Dr(?!{0}{1})))"
+      R"((?![\w\xC3-\xDF-]))",
+      R"((?:\.(?:\s|\xC2\xA0)*+| |\xC2\xA0))", R"([A-Z\xC3-\xDF])"));
+  if (before.ends_with('<') && kClosingBracket.OccursIn(after))
+    return {kAngleBrackets, before.substr(before.size() - 1)};
+  if (const auto side = kAccountSide.FindFirstMatch(after))
+    return {(*side)[1].starts_with('C') ? kCredit : kDebit, (*side)[1]};
+  const size_t offset = before.size() - std::min(before.size(), kMaxContextByteCount);
+  const auto word = kSignWord.FindFirstMatch(before, offset);
+  if (!word) return {};
+  return {kWord, (*word)[2], /*is_operator=*/(*word)[1].empty() && (*word)[3].empty()};
+}
+
 bool Amount::IsConfirmedBy(const Amount& evidence) const {
   const bool has_same_spelling = evidence.spelling == spelling ||
                                  evidence.spelling == spelling + ".00" ||
                                  evidence.spelling == spelling + ",00";
-  const bool is_copy = is_enclosed && parenthesized_value == evidence.parenthesized_value;
-  return (value == evidence.value || is_copy) &&
+  const bool is_copy = (is_enclosed && parenthesized_value == evidence.parenthesized_value) ||
+                       (!marked_value.empty() && marked_value == evidence.marked_value);
+  return ((value == evidence.value && !evidence.has_uncertain_sign) || is_copy) &&
          (has_same_spelling || (!is_ambiguous && !evidence.is_ambiguous)) &&
          (country.empty() || evidence.country.empty() || country == evidence.country);
 }
 
-bool ContinuesNumber(std::string_view number, std::string_view rest) {
+bool ContinuesNumber(std::string_view text, std::string_view number) {
   static const TextPattern kContinuation(
       fmt::format(R"(^(?:{}|{}))", BuildMagnitudePattern(), kUnparsedSuffix));
   static const TextPattern kGroup(fmt::format("^{}", kDigitGroup));
-  return kContinuation.OccursIn(rest) || (number.size() <= 3 && kGroup.OccursIn(rest));
+  const std::string_view rest(number.end(), text.end());
+  return (kContinuation.OccursIn(rest) &&
+          !StartsWithListLabel({text.begin(), number.end()}, rest)) ||
+         (number.size() <= 3 && kGroup.OccursIn(rest));
 }
 
 std::vector<Amount> ListAmounts(std::string_view text) {
@@ -165,7 +209,12 @@ std::vector<Amount> ListAmounts(std::string_view text) {
       kSpace, kCode));
   static const TextPattern kSpaces(kSpace);
   std::vector<Amount> amounts;
-  for (const auto& [whole, prefix, number, magnitude, suffix] : kAmount.FindAllMatches(text)) {
+  for (auto [whole, prefix, number, magnitude, suffix] : kAmount.FindAllMatches(text)) {
+    if (!magnitude.empty() &&
+        StartsWithListLabel({text.begin(), magnitude.begin()}, {magnitude.begin(), text.end()})) {
+      whole = {whole.begin(), magnitude.begin()};
+      magnitude = {};
+    }
     const std::string_view rest(whole.end(), text.end());
     Amount& amount = amounts.emplace_back(Amount{.text = whole});
     amount.has_leading_symbol =
@@ -181,8 +230,19 @@ std::vector<Amount> ListAmounts(std::string_view text) {
     amount.value += NormalizeNumber(number, GetMagnitudeExponent(magnitude));
     if (const auto unparsed = kSuffix.FindFirstMatch(rest)) amount.value += (*unparsed)[0];
     if (magnitude.empty() && !number.contains(',')) {
-      if (const auto range_end = kRangeEnd.FindFirstMatch(rest))
+      const auto range_end = kRangeEnd.FindFirstMatch(rest);
+      if (range_end && !StartsWithListLabel({text.begin(), (*range_end)[1].begin()},
+                                            {(*range_end)[1].begin(), text.end()}))
         amount.value += fmt::format(" in a range to e{}", GetMagnitudeExponent((*range_end)[1]));
+    }
+    if (const SignMarker marker = FindSignMarker(before, rest);
+        !marker.source.empty() && !has_minus && !whole.contains('(')) {
+      amount.marked_value = fmt::format("{} {}", std::to_underlying(marker.type), amount.value);
+      amount.has_uncertain_sign = !marker.IsNegative() && !marker.is_operator;
+      if (marker.IsNegative()) {
+        amount.parenthesized_value = amount.value;  // An answer can write the loss as "($5)".
+        amount.value.insert(sign_offset, "-");
+      }
     }
     // Accounts write a loss as "$(5)", and in a table also as "($5)" and "($5) million".
     amount.is_enclosed = EndsWithOpeningParenthesis(before) && !whole.contains('(') &&

@@ -238,6 +238,34 @@ TEST(CitationCheckTest, OtherMagnitudeOrPartOfATermIsNotFound) {
   }
 }
 
+TEST(CitationCheckTest, LetterOfALabelOrATermIsNoMagnitude) {
+  for (const char* document :
+       {"Fees: a) $500 b) $700", "a. $500 b. $700", "Unit A: $500 B: $700", "a $500 M&A fee"}) {
+    EXPECT_TRUE(IsFound("$500", document)) << document;
+    for (const char* answer : {"$500 billion", "$500 million", "$500,000"})
+      EXPECT_FALSE(IsFound(answer, document)) << answer << " in " << document;
+  }
+  EXPECT_TRUE(IsFound("“a) $500”", "Fees: a) $500 b) $700"));
+  EXPECT_TRUE(IsFound("$400", "a) $400 to $500 b) $700"));
+  for (const char* document :
+       {"a) sales (about $5 b)", "Sales were $5 B: a record", "$5 B-10 B",
+        "Ann A. Roe pays $5 B. $2 B is due", "$5 B-7.5 B", "$5 B-3 year term",
+        "(clause 4(a), at most $5 b)", "Fund A: a profit of $5 B: a record", "$5 B-$7 B"})
+    EXPECT_TRUE(IsFound("$5 billion", document)) << document;
+}
+
+TEST(CitationCheckTest, QuotationMatchesAnEquivalentSpelling) {
+  for (const char* document :
+       {"the \uFB01nal caf\u00E9", "the final cafe\u0301", "the fi\u00ADn\u00ADal caf\u00E9",
+        "the fi\u200Bnal caf\u00E9", "the fi\u00AD\nnal caf\u00E9", "the\u200Bfinal caf\u00E9"}) {
+    EXPECT_TRUE(IsFound("“the final caf\u00E9”", document)) << document;
+    EXPECT_FALSE(IsFound("“the final cafe”", document)) << document;
+  }
+  EXPECT_TRUE(IsFound("“a non-refundable fee”", "a non\u00ADrefundable fee"));
+  EXPECT_FALSE(IsFound("“refundable fee”", "a non\u00ADrefundable fee"));
+  EXPECT_FALSE(IsFound("“the final fee”", "the fi nal fee"));
+}
+
 TEST(CitationCheckTest, SectionOfAStatuteIsNotFoundAmongAContractsOwn) {
   for (const std::string answer :
        {"Section 3 of the Americans with Disabilities Act", "Section 3 of the Sarbanes-Oxley Act",
@@ -328,6 +356,40 @@ TEST(CitationSignsTest, SignsSymbolsAndCurrenciesCount) {
       {"Pets: [ \u00A0 ] Yes ☑ No", "“Pets: [ ] Yes [X] No”", "“Pets: [X] Yes”"},
       {"| Net | $500.00- |", "“Net $500.00-”", "“Net $500.00”"},
       {"Net: ‑$500.", "-$500", "$500"},
+      {"| Net | <$500> |", "-$500", "$500"},
+      {"| Net | <$500> |", "It is <$500>.", "“$500”"},
+      {"Net <$1.5 million> in May", "“<$1.5 million> in May”", "“$1.5 million”"},
+      {"Orders <$500 or >$900 are free.", "$500", "-$500"},
+      {"| Net | minus $500 |", "-$500", "$500"},
+      {"| Net | Minus US$500 |", "Net minus **$500**", "“US$500”"},
+      {"The result was\nminus $500 in May.", "“minus $500 in May”", "“$500 in May”"},
+      {"It has negative €500 of equity.", "It is minus €500.", "€500"},
+      {"The result was $500.", "The rent minus $500", "It was minus $500."},
+      {"Pay the price minus $500 in May.", "$500", "-$500"},
+      {"Pay the price minus $500 in May.", "“price minus $500”", "“price $500”"},
+      {"Pay the price minus $500 in May.", "“$500 in May”", "“-$500 in May”"},
+      {"Pay the price minus $500.", "The change is minus $500.", "It is minus $600."},
+      {"It is $900, plus or minus $50.", "$50", "-$50"},
+      {"| Net | $500 CR |", "It is $500 CR.", "$500"},
+      {"| Net | $500.00Cr |", "It is $500 CR.", "-$500"},
+      {"| Net | $500 DR |", "It is **$500** DR.", "It is $500 CR."},
+      {"| Net | 1,500.00 CR |", "“Net 1,500.00 CR”", "“Net 1,500.00”"},
+      {"| Net | $500 | CR |", "It is $500 CR.", "-$500"},
+      {"For $500 Dr. Roe will attend.", "$500", "-$500"},
+      {"BALANCE $500 DR AS AT 1 MAY", "It is $500 DR.", "$500"},
+      {"VISIT $500 DR. ROE", "$500", "-$500"},
+      {"Visit $500 Dr.\nÖzdemir", "$500", "-$500"},
+      {"Net $500 DR\nTOTAL", "It is $500 DR. That is all.", "$500"},
+      {"It is the sum in Schedule A minus $500.", "$500", "-$500"},
+      {"| Net | <$500> |", "It is ($500).", "It is ($600)."},
+      {"A $500 CREDIT applies.", "$500", "-$500"},
+      {"The rate is SOFR - 2%.", "“SOFR – 2%”", "“SOFR 2%”"},
+      {"The rate is Prime–50 basis points.", "“Prime - 50 basis points”",
+       "“Prime 50 basis points”"},
+      {"Pay the price − $500.", "“price - $500”", "“price $500”"},
+      {"Late fee - 5% a month", "“Late fee: 5% a month”", "“Late fee -5% a month”"},
+      {"Rent - $500", "“Rent $500”", "“Rent -$500”"},
+      {"Fees are\n- 5% of sales", "“Fees are 5% of sales”", "“Fees are -5% of sales”"},
       {"| Rent - $500 | - $9 for gas |", "$500", "-$9"},
       {"| Rent | $500- $600 |\n- $700", "$700", "-$500"},
       {"| Rent | - | $500 |", "“Rent $500”", "-$500"},

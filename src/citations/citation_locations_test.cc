@@ -104,5 +104,22 @@ TEST(CitationLocationsTest, QuotedTitleIsNoSubjectOfAPage) {
   EXPECT_TRUE(is_confirmed("Page 2 of the “Office Lease” forbids pets."));
 }
 
+TEST(CitationLocationsTest, LongTextWithoutPageBreaksConfirmsNoPage) {
+  const std::string text = "The deposit is $8,400." + std::string(120, '\n');
+  const std::string_view document = text;
+  for (const char* answer : {"It is $8,400 (page 1).", "It is $8,400 (pages 0-1)."}) {
+    const std::vector<Citation> citations = CheckCitations(answer, {&document, 1});
+    EXPECT_EQ(citations.at(0).match, "$8,400");
+    EXPECT_EQ(citations.at(1).match, "") << answer;
+  }
+}
+
+TEST(CitationLocationsTest, FullPageOfSmallPrintConfirmsPageOne) {
+  std::string text = "The deposit is $8,400.";
+  for (int index = 0; index < 80; ++index) text += "\n" + std::string(130, 'x');
+  const std::string_view document = text;
+  EXPECT_EQ(CheckCitations("It is $8,400 (page 1).", {&document, 1}).at(1).match, "$8,400");
+}
+
 }  // namespace
 }  // namespace seqsplit

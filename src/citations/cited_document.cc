@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "selection/known_pages.h"
 #include "selection/sentence_splitter.h"
 #include "selection/text_pattern.h"
 #include "selection/tracked_changes.h"
@@ -100,7 +101,8 @@ CitedDocument::CitedDocument(std::string_view text, TextOrigin origin,
   const size_t title_offset = text.find_first_not_of(" \t\r\n\f", label ? (*label)[0].size() : 0);
   title_end_ = text.substr(0, text.find_first_of(".\n\f", title_offset)).end();
   has_markup_ = kMarkup.OccursIn(text);
-  if (page_starts.empty()) AppendPageStarts(text, 1, page_starts_);
+  if (page_starts.empty())
+    AppendPageStarts(text, HasKnownPages(text, kSmallPrintPage) ? 1 : 0, page_starts_);
 }
 
 std::vector<TextLocation> CitedDocument::FindLocations(std::string_view citation,

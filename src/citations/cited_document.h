@@ -23,7 +23,7 @@ struct TextLocation {
   std::string_view file_name;    // Empty if the document has no line "Document: NAME".
   bool has_page_breaks = false;  // Of the document.
   bool is_in_title = false;      // Up to the first full stop or line end after the label.
-  int first_page = 1;
+  int first_page = 1;            // 0 if it is unknown.
   int last_page = 1;
 };
 

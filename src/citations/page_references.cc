@@ -71,7 +71,7 @@ void SetSubject(Citation& page, const std::vector<TextLocation>& locations) {
     if (IsNumber(word)) numbers.push_back(std::stoi(std::string(word.key.begin(), word.key.end())));
   }
   const auto match = std::ranges::find_if(locations, [&](const TextLocation& location) {
-    return !numbers.empty() && location.first_page <= numbers.back() &&
+    return !numbers.empty() && location.first_page > 0 && location.first_page <= numbers.back() &&
            numbers.front() <= location.last_page;
   });
   page.locations = match == locations.end() ? locations : std::vector{*match};

@@ -78,9 +78,13 @@ bool FormOneTerm(const TextWord& first, const TextWord& second) {
 bool CutsTerm(std::span<const TextWord> words, std::span<const TextWord> match) {
   const auto is_continued = [&](const TextWord& word) {
     return StartsWithDigit(word.source) &&
-           ContinuesNumber(word.source, {word.source.end(), words.back().source.end()});
+           ContinuesNumber({words.front().source.begin(), words.back().source.end()}, word.source);
   };
-  if (is_continued(match.back())) return true;
+  const auto lacks_sign_marker = [&](const TextWord& word) {
+    return !word.sign_marker.empty() && (word.sign_marker.begin() < match.front().source.begin() ||
+                                         word.sign_marker.begin() >= match.back().source.end());
+  };
+  if (is_continued(match.back()) || std::ranges::any_of(match, lacks_sign_marker)) return true;
   if (match.end() != words.end() && FormOneTerm(match.back(), *match.end())) return true;
   if (match.data() == words.data()) return false;
   const TextWord& previous = match.data()[-1];
@@ -143,6 +147,17 @@ bool RemoveCurrency(std::string_view& text) {
   return true;
 }
 
+// Returns whether the dash at the end of `prefix` can subtract the number before `after`. A hyphen
+// before an amount mostly separates it from its label, and one that starts a line is a bullet.
+bool CanBeSubtracted(std::string_view prefix, std::string_view after) {
+  constexpr size_t kMaxContextByteCount = 12;
+  static const TextPattern kDash(R"([\w)%](?: |\xC2\xA0)?(?:(−)|-|–|‐|‑|‒)(?: |\xC2\xA0)?\z)");
+  static const TextPattern kRate(R"(^(?: |\xC2\xA0)?(?:%|(?i:per ?cent|bps?\b|basis point)))");
+  const auto dash =
+      kDash.FindFirstMatch(prefix, prefix.size() - std::min(prefix.size(), kMaxContextByteCount));
+  return dash && (!(*dash)[1].empty() || kRate.OccursIn(after));
+}
+
 // Sets the fields of `word` that depend on the punctuation around it in `text`.
 void ReadPunctuation(std::string_view text, TextWord& word) {
   const size_t offset = word.source.begin() - text.begin();
@@ -156,6 +171,12 @@ void ReadPunctuation(std::string_view text, TextWord& word) {
   const size_t amount_offset = text.find_first_not_of(" \t|", before.size());
   const std::string_view prefix = text.substr(0, std::min(amount_offset, offset));
   word.has_detached_minus = HasDetachedMinus(prefix, after);
+  const SignMarker marker = FindSignMarker(prefix, after);
+  if (!marker.is_operator) word.sign_marker = marker.source;
+  word.has_negative_marker = marker.IsNegative();
+  word.can_be_subtracted = CanBeSubtracted(prefix, after);
+  word.follows_word = !before.empty() && (std::isalnum(static_cast<uint8_t>(before.back())) != 0 ||
+                                          before.ends_with('%'));
   static const TextPattern kDashAfter(R"(^(?: ?(?:€|%))?(?:-|−|–|‐|‑|‒))");
   word.adjoins_dash = kDashAfter.OccursIn(after) ||
                       std::ranges::any_of(std::array{"-", "−", "–", "‐", "‑", "‒"},
@@ -181,19 +202,72 @@ bool MatchesQuotedWord(const TextWord& word, const TextWord& quoted) {
   if (is_retyped_tick(word, quoted) || is_retyped_tick(quoted, word)) return true;
   return word.key == quoted.key && (!word.is_loss || quoted.is_parenthesized) &&
          (!word.has_detached_minus || quoted.adjoins_dash) &&
+         (!word.can_be_subtracted || !quoted.follows_word) &&
          (!quoted.is_enclosed_amount || word.is_parenthesized) &&
          HaveSameMarks(word.marks_before, quoted.marks_before) &&
          HaveSameMarks(word.marks_after, quoted.marks_after);
 }
 
+// Returns the number of the first `words` that spell `quoted`, or 0. An invisible character can
+// divide a word, but some PDFs also have one in place of a hyphen or a space.
+size_t CountMatchingWords(std::span<const TextWord> words, const TextWord& quoted) {
+  static const TextPattern kInvisibleGap(
+      R"(^(?:\xC2\xAD(?:\r?\n[ \t]*+)?|\xE2\x80[\x8B-\x8D]|\xE2\x81\xA0|\xEF\xBB\xBF){1,4}+\z)");
+  if (words.empty()) return 0;
+  if (MatchesQuotedWord(words[0], quoted)) return 1;
+  std::u32string_view rest = quoted.key;
+  for (size_t index = 0; index < words.size() && rest.starts_with(words[index].key); ++index) {
+    const std::string_view source = words[index].source;
+    if (StartsWithDigit(source) ||
+        (index > 0 && !kInvisibleGap.OccursIn({words[index - 1].source.end(), source.begin()})))
+      break;
+    rest.remove_prefix(words[index].key.size());
+    if (!rest.empty()) continue;
+    return HaveSameMarks(words[0].marks_before, quoted.marks_before) &&
+                   HaveSameMarks(words[index].marks_after, quoted.marks_after) && index > 0
+               ? index + 1
+               : 0;
+  }
+  return 0;
+}
+
+// Returns the first `words` if they match `fragment`, and otherwise none.
+std::span<const TextWord> MatchPrefix(std::span<const TextWord> words,
+                                      std::span<const TextWord> fragment) {
+  size_t match_size = 0;
+  for (const TextWord& quoted : fragment) {
+    const size_t word_count = CountMatchingWords(words.subspan(match_size), quoted);
+    if (word_count == 0) return {};
+    match_size += word_count;
+  }
+  return words.first(match_size);
+}
+
+// Expands Latin ligatures, and composes letters with their accents.
+void NormalizeKey(std::u32string& key) {
+  constexpr char32_t kFirstCombiningMark = 0x300, kFirstLigature = U'ﬀ';
+  constexpr std::array kLigatures = {U"ff", U"fi", U"fl", U"ffi", U"ffl", U"st", U"st"};
+  if (std::ranges::max(key) < kFirstCombiningMark) return;
+  std::vector<utf8proc_int32_t> codes;
+  for (const char32_t& code : key) {
+    const bool is_ligature = code >= kFirstLigature && code < kFirstLigature + kLigatures.size();
+    const std::u32string_view letters =
+        is_ligature ? kLigatures[code - kFirstLigature] : std::u32string_view(&code, 1);
+    codes.insert(codes.end(), letters.begin(), letters.end());
+  }
+  const utf8proc_ssize_t size =
+      utf8proc_normalize_utf32(codes.data(), std::ssize(codes), UTF8PROC_COMPOSE);
+  key.assign(codes.begin(), codes.begin() + size);
+}
+
 std::span<const TextWord> FindWords(std::span<const TextWord> all_words,
                                     std::span<const TextWord> searched_words,
                                     std::span<const TextWord> fragment) {
-  for (std::span<const TextWord> rest = searched_words;;) {
-    const std::span<const TextWord> match = std::ranges::search(rest, fragment, MatchesQuotedWord);
-    if (match.empty() || !CutsTerm(all_words, match)) return match;
-    rest = {match.begin() + 1, rest.end()};
+  for (size_t index = 0; index + fragment.size() <= searched_words.size(); ++index) {
+    const std::span<const TextWord> match = MatchPrefix(searched_words.subspan(index), fragment);
+    if (!match.empty() && !CutsTerm(all_words, match)) return match;
   }
+  return {};
 }
 
 }  // namespace
@@ -245,6 +319,7 @@ std::vector<TextWord> ListTextWords(std::string_view text) {
     }
   }
   for (TextWord& word : words) {
+    NormalizeKey(word.key);
     ReadPunctuation(text, word);
     // The converter writes the unit "m²" as "m^2".
     if (word.key != U"2" && word.key != U"3") continue;

@@ -11,13 +11,17 @@
 namespace seqsplit {
 
 struct TextWord {
-  std::u32string key;  // In lower case.
+  std::u32string key;  // In lower case, with composed accents and without ligatures.
   std::string_view source;
-  bool is_parenthesized = false;    // A number as in "($5)", "(5%)" and "(5 days)".
+  std::string_view sign_marker;   // The source of a number's SignMarker, unless it is an operator.
+  bool is_parenthesized = false;  // A number as in "($5)", "(5%)" and "(5 days)".
   bool is_enclosed_amount = false;  // As the first two are.
   bool is_loss = false;             // Its parentheses make it negative.
   bool has_detached_minus = false;  // See HasDetachedMinus.
   bool adjoins_dash = false;
+  bool has_negative_marker = false;  // See SignMarker::IsNegative.
+  bool can_be_subtracted = false;    // As in "SOFR - 2%" and "the price − $5".
+  bool follows_word = false;         // A number with only spaces after the previous word.
   // The filled and hollow marks on each side of it in its line, which in a form are the states of
   // radio buttons. Each has two bits, and the nearest has the lowest.
   uint16_t marks_before = 0;

@@ -73,7 +73,7 @@ class WordAligner {
     }
   }
 
-  std::vector<AlignedSegment> ListSegments(SequenceDiffer& differ) {
+  std::vector<AlignedSegment> ListSegments(SequenceDiffer& differ, Alignment& alignment) {
     for (const RangePair& edit :
          FindWordEdits(old_cursor_.CollectUnmovedWords(old_words_),
                        new_cursor_.CollectUnmovedWords(new_words_), kMaxJoinedWordCount, differ)) {
@@ -82,7 +82,7 @@ class WordAligner {
     }
     std::vector<AlignedSegment> segments;
     while (!old_cursor_.IsAtEnd() || !new_cursor_.IsAtEnd()) {
-      const AlignedSegment segment = ReadSegment();
+      const AlignedSegment segment = ReadSegment(alignment);
       if (segment.type == SegmentType::kUnchanged && !segments.empty() &&
           segments.back().type == segment.type) {
         segments.back().range.old_end = segment.range.old_end;
@@ -96,7 +96,7 @@ class WordAligner {
 
  private:
   // Advances the cursors past one side of a move, one edit or one pair of aligned words.
-  AlignedSegment ReadSegment() {
+  AlignedSegment ReadSegment(Alignment& alignment) {
     if (old_cursor_.HasState(WordState::kMoved)) {
       const size_t index = old_cursor_.GetMoveIndex();
       old_cursor_.SkipWords(moves_[index].GetOldSize());
@@ -113,15 +113,22 @@ class WordAligner {
       old_cursor_.SkipEditedWords();
       new_cursor_.SkipEditedWords();
       const RangePair edit{old_index, old_cursor_.GetIndex(), new_index, new_cursor_.GetIndex()};
-      return {IsLayoutEdit(old_words_, new_words_, edit) ? SegmentType::kUnchanged
-                                                         : SegmentType::kEdited,
-              edit};
+      if (!IsLayoutEdit(old_words_, new_words_, edit)) return {SegmentType::kEdited, edit};
+      const ComparedWord* value = FindValueInOtherColumn(old_words_, new_words_, edit);
+      if (value != nullptr) alignment.uncertain_column_indexes.push_back(value - new_words_.data());
+      return {SegmentType::kUnchanged, edit};
     }
     old_cursor_.SkipWords(1);
     new_cursor_.SkipWords(1);
     const ComparedWord& old_word = old_words_[old_index];
     const ComparedWord& new_word = new_words_[new_index];
     const RangePair range{old_index, old_index + 1, new_index, new_index + 1};
+    if (MayChangeHeadingColumn(old_word, new_word))
+      alignment.uncertain_column_indexes.push_back(new_index);
+    if (ChangesBulletLevel(old_word, new_word)) {
+      if (alignment.compares_bullet_levels) return {SegmentType::kEdited, range};
+      if (!alignment.uncompared_bullet_index) alignment.uncompared_bullet_index = new_index;
+    }
     if ((old_word.key == new_word.key || old_word.text == new_word.text) &&
         !MovesToAnotherTabColumn(old_word, new_word))
       return {SegmentType::kUnchanged, range};
@@ -143,12 +150,15 @@ Alignment AlignWords(WordSpan old_words, WordSpan new_words) {
   const std::vector<RangePair> moves = FindMoves(old_words, new_words);
   SequenceDiffer differ;
   Alignment alignment;
+  const auto is_nested = [](const ComparedWord& word) { return word.bullet_level > 1; };
+  alignment.compares_bullet_levels =
+      std::ranges::any_of(old_words, is_nested) && std::ranges::any_of(new_words, is_nested);
   alignment.segments =
       WordAligner(old_words, new_words, {0, old_words.size(), 0, new_words.size()}, moves)
-          .ListSegments(differ);
+          .ListSegments(differ, alignment);
   for (const RangePair& move : moves)
     alignment.move_segments.push_back(
-        WordAligner(old_words, new_words, move, {}).ListSegments(differ));
+        WordAligner(old_words, new_words, move, {}).ListSegments(differ, alignment));
   alignment.is_coarse = differ.IsBudgetExhausted();
   return alignment;
 }

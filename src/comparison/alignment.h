@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "comparison/document_words.h"
@@ -28,6 +29,11 @@ struct Alignment {
   std::vector<AlignedSegment> segments;
   std::vector<std::vector<AlignedSegment>> move_segments;  // Tile each move, by its index.
   bool is_coarse = false;  // The diff's budget ran out, so edits can include unchanged words.
+  // A PDF's text has no levels, so both versions need a nested bullet.
+  bool compares_bullet_levels = false;
+  // Otherwise, the first bullet of the new version that has another level in the old one.
+  std::optional<size_t> uncompared_bullet_index;
+  std::vector<size_t> uncertain_column_indexes;  // Of new words. See MayChangeHeadingColumn.
 };
 
 Alignment AlignWords(WordSpan old_words, WordSpan new_words);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "comparison/cell_line_rows.h"
 #include "comparison/redline.h"
 #include "comparison/renumbering.h"
 #include "selection/tracked_changes.h"
@@ -105,6 +106,16 @@ std::optional<std::string_view> FindUnequallyRepeatedRow(const ComparedDocument&
   return std::nullopt;
 }
 
+// Returns the first words of the list item that starts `words`.
+std::string FormatItemStart(WordSpan words) {
+  constexpr size_t kMaxWordCount = 8;
+  size_t word_count = 1;
+  while (word_count < std::min(words.size(), kMaxWordCount) &&
+         words[word_count].separator != Separator::kParagraph)
+    ++word_count;
+  return JoinWords(words.first(word_count));
+}
+
 }  // namespace
 
 void ComparisonReport::AddConversionWarnings(std::span<const std::string> old_warnings,
@@ -114,8 +125,8 @@ void ComparisonReport::AddConversionWarnings(std::span<const std::string> old_wa
 }
 
 Comparison::Comparison(std::string_view old_text, std::string_view new_text)
-    : old_document_(old_text, keys_),
-      new_document_(new_text, keys_),
+    : old_document_(JoinCellLineRows(old_text, new_text), keys_),
+      new_document_(JoinCellLineRows(new_text, old_text), keys_),
       alignment_(AlignWords(old_document_.words, new_document_.words)) {
   for (const auto& [name, has_markup] : {std::pair("old", HasChangesOrComments(old_text)),
                                          std::pair("new", HasChangesOrComments(new_text))}) {
@@ -130,6 +141,21 @@ Comparison::Comparison(std::string_view old_text, std::string_view new_text)
         "A row at the top of a page that equals its table's first row is taken for a repeated "
         "heading, and is not compared. The versions differ in such rows, as in \"{}\".",
         *row));
+  }
+  if (const auto index = alignment_.uncompared_bullet_index) {
+    warnings_.push_back(
+        fmt::format("Only one version has nested bullets, so the levels of bullets are not "
+                    "compared: those of a PDF are unknown. The first that differs is \"{}\".",
+                    FormatItemStart(WordSpan(new_document_.words).subspan(*index))));
+  }
+  if (const std::vector<size_t>& indexes = alignment_.uncertain_column_indexes; !indexes.empty()) {
+    const WordSpan words = WordSpan(new_document_.words).first(indexes[0] + 1);
+    size_t row_begin = indexes[0];
+    while (row_begin > 0 && words[row_begin].separator < Separator::kWrappedLine) --row_begin;
+    warnings_.push_back(fmt::format(
+        "A value may have changed its column: only one version's table has tabs, which do not "
+        "always show it. The first of {} is in \"{}\".",
+        indexes.size(), JoinWords(words.subspan(row_begin))));
   }
   if (AreMostWordsEdited(alignment_, old_document_.words.size() + new_document_.words.size()))
     warnings_.emplace_back(
@@ -168,6 +194,13 @@ Result<ComparisonReport> Comparison::BuildReport() const {
       change.old_text.insert(0, "| ");
     for (int index = 0; changes_column && index < added[0].tab_count; ++index)
       change.new_text.insert(0, "| ");
+    const bool changes_level = removed.size() == 1 && added.size() == 1 &&
+                               removed[0].key == added[0].key &&
+                               ChangesBulletLevel(removed[0], added[0]);
+    if (changes_level) {
+      change.old_text = fmt::format("{} (level {})", removed[0].text, removed[0].bullet_level);
+      change.new_text = fmt::format("{} (level {})", added[0].text, added[0].bullet_level);
+    }
     if (change.type == ChangeType::kRenumbered) {
       if (!renumbering.IsRenumberedLabel(range.old_begin)) {
         change.type = ChangeType::kReplaced;
@@ -181,7 +214,7 @@ Result<ComparisonReport> Comparison::BuildReport() const {
              renumbering.IsRenumberedReference(&old_word - old_words.data(),
                                                &new_word - new_words.data());
     };
-    if (change.type == ChangeType::kReplaced && !changes_column &&
+    if (change.type == ChangeType::kReplaced && !changes_column && !changes_level &&
         std::ranges::equal(removed, added, follows_renumbering))
       change.type = ChangeType::kReferenceRenumbered;
     std::tie(change.text_before, change.text_after) = BuildContext(old_words, new_words, range);

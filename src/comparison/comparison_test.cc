@@ -107,6 +107,90 @@ TEST(ComparisonTest, ReportsAValueThatTabsMoveToAnotherColumn) {
               testing::Contains("replaced: | $500 -> | | $500"));
 }
 
+TEST(ComparisonTest, ComparesTheColumnsOfTabsWithThoseOfBorders) {
+  const std::string tabs = "Item\tBuyer\tSeller\n", borders = "| Item | Buyer | Seller |\n";
+  const ComparisonReport report =
+      Comparison(tabs + "Tax\t\t$500", borders + "| Tax | $500 |  |").BuildReport().value();
+  EXPECT_THAT(report.changes, IsEmpty());
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("\"| Tax | $500\"")));
+  for (const char* row : {"Freight\t$500", "\tFreight\t$500", "Freight\t\t\t$500"})
+    EXPECT_THAT(Comparison(tabs + row, borders + "| Freight | $500 |  |").BuildReport()->warnings,
+                IsEmpty())
+        << row;
+  EXPECT_THAT(
+      DescribeChanges("Item\t\tBuyer\tSeller\nFreight\t\t$500", borders + "| Freight | $500 |  |"),
+      IsEmpty());
+}
+
+TEST(ComparisonTest, WarnsOfEachColumnChangeOfAWideTableWithTabs) {
+  constexpr int kColumnCount = 9;
+  const auto build_table = [](int value_column, bool has_borders) {
+    std::string text;
+    for (const std::string label : {"Item", "Freight", "Tax"}) {
+      text += has_borders ? "| " + label : label;
+      for (int column = 1; column < kColumnCount; ++column) {
+        text += has_borders ? " | " : "\t";
+        if (label == "Item") text += "Q" + std::to_string(column);
+        if (label == "Freight" && column == value_column) text += "$500";
+      }
+      text += has_borders ? " |\n" : "\n";
+    }
+    return text;
+  };
+  for (int old_column = 1; old_column < kColumnCount; ++old_column) {
+    for (int new_column = 1; new_column < kColumnCount; ++new_column) {
+      for (const bool has_borders : {false, true}) {
+        const ComparisonReport report =
+            Comparison(build_table(old_column, has_borders), build_table(new_column, !has_borders))
+                .BuildReport()
+                .value();
+        SCOPED_TRACE(testing::Message() << old_column << " " << new_column << " " << has_borders);
+        EXPECT_THAT(report.changes, IsEmpty());
+        EXPECT_EQ(testing::Value(report.warnings, testing::Contains(HasSubstr("its column"))),
+                  old_column != new_column);
+      }
+    }
+  }
+}
+
+TEST(ComparisonTest, IgnoresTheWrappingOfQuotedLinesButNotTheirDepth) {
+  const std::string mail = "> We pay the rent and the tax.\n> You pay the rest.";
+  EXPECT_THAT(DescribeChanges(mail, "> We pay the\n> rent and the tax. You pay the rest."),
+              IsEmpty());
+  EXPECT_THAT(DescribeChanges(mail, "> We pay the rent and the tax.\nYou pay the rest."),
+              ElementsAre("deleted: > -> "));
+  EXPECT_THAT(DescribeChanges(mail, "> We pay the rent and the tax.\n>> You pay the rest."),
+              ElementsAre("inserted:  -> >"));
+  EXPECT_THAT(DescribeChanges("> Uptime > 99%", "> Uptime 99%"), ElementsAre("deleted: > -> "));
+}
+
+TEST(ComparisonTest, ReportsABulletThatChangesItsLevel) {
+  const std::string list = "• For a fee:\n  • Cleaning\n";
+  EXPECT_THAT(DescribeChanges(list + "• Parking", list + "  • Parking"),
+              ElementsAre("replaced: • (level 1) -> • (level 2)"));
+  EXPECT_THAT(DescribeChanges(list + "• Parking", list + "  • Heat\n• Parking"),
+              ElementsAre("inserted:  -> • Heat"));
+  EXPECT_THAT(DescribeChanges(list, "  • For a fee:\n      ◦ Cleaning"), IsEmpty());
+  const ComparisonReport report =
+      Comparison(list, "• For a fee:\n• Cleaning").BuildReport().value();
+  EXPECT_THAT(report.changes, IsEmpty());
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("\"• Cleaning\"")));
+}
+
+TEST(ComparisonTest, ReportsOnlyTheEditedAmountOfLinesThatOneVersionJoins) {
+  const std::string rows = "| Item | Fee |\n| Rent | $900 |\n| Heat | $50 |\n| Tax | $7 |";
+  const auto join_cells = [](const std::string& fees) {
+    return "| Item | Fee |\n| Rent Heat | " + fees + " |\n| Tax | $7 |";
+  };
+  EXPECT_THAT(DescribeChanges(rows, join_cells("$900 Included")),
+              ElementsAre("replaced: $50 -> Included"));
+  EXPECT_THAT(DescribeChanges(join_cells("At cost $50"), rows),
+              ElementsAre("replaced: At cost -> $900"));
+  EXPECT_THAT(DescribeChanges(rows, join_cells("$900")), ElementsAre("deleted: $50 -> "));
+  for (const char* fees : {"$900 $50", "$50 $900"})
+    EXPECT_THAT(DescribeChanges(rows, join_cells(fees)), testing::Not(IsEmpty())) << fees;
+}
+
 TEST(ComparisonTest, ReportsASwappedSelectionByItsMarks) {
   EXPECT_THAT(DescribeChanges("Renew: ☒ Yes ☐ No", "Renew: ☐ Yes ☒ No"),
               ElementsAre("replaced: ☒ -> ☐", "replaced: ☐ -> ☒"));

@@ -7,6 +7,7 @@
 
 #include "documents/document.h"
 #include "documents/notation_escape.h"
+#include "selection/known_pages.h"
 #include "selection/section_index.h"
 #include "selection/text_pattern.h"
 #include "selection/tracked_changes.h"
@@ -16,15 +17,6 @@ namespace seqsplit {
 namespace {
 
 constexpr size_t kEscapedBracketByteCount = std::string_view("［").size();
-
-// A text without page breaks is one page only if it fits on one. A Word file from LibreOffice, a
-// mail and a text file record none.
-bool HasKnownPages(std::string_view text) {
-  constexpr size_t kMaxPageByteCount = 4000;
-  constexpr int kMaxPageLineCount = 60;
-  return text.contains(kPageBreak) ||
-         (text.size() <= kMaxPageByteCount && std::ranges::count(text, '\n') <= kMaxPageLineCount);
-}
 
 // `heading.text` is a sentence or a line, which can hold several headings.
 SectionStart LocateHeading(std::string_view text, const SectionReference& heading) {
@@ -115,7 +107,8 @@ nlohmann::json FormatPageJson(const TextLocation& location) {
   return location.page > 0 ? nlohmann::json(location.page) : nlohmann::json();
 }
 
-DocumentOutline::DocumentOutline(std::string_view text) : has_pages_(HasKnownPages(text)) {
+DocumentOutline::DocumentOutline(std::string_view text)
+    : has_pages_(HasKnownPages(text, kOrdinaryPage)) {
   for (const SectionReference& heading : ListSectionHeadings(text))
     sections_.push_back(LocateHeading(text, heading));
   std::ranges::stable_sort(sections_, {}, &SectionStart::begin);

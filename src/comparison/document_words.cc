@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "comparison/heading_columns.h"
 #include "comparison/internal_references.h"
 #include "selection/section_index.h"
 #include "selection/text_pattern.h"
@@ -248,6 +249,32 @@ void MarkTabColumns(std::span<ComparedWord> words, std::string_view text) {
   }
 }
 
+void MarkQuotedLines(std::span<ComparedWord> words, std::string_view text) {
+  static const TextPattern kLine(R"((?m)^(>[> ]*+)[^\n]*+)");
+  for (const TextPattern::Match& line : kLine.FindAllMatches(text)) {
+    const auto depth = std::min<std::ptrdiff_t>(std::ranges::count(line[1], '>'), UINT8_MAX);
+    for (ComparedWord& word : SelectWords(words, line[0])) {
+      word.is_quote_marker = word.text.begin() < line[1].end();
+      word.quote_depth = depth;
+    }
+  }
+}
+
+// A bullet is nested in the last one with less indentation.
+void MarkBulletLevels(std::span<ComparedWord> words, std::string_view text) {
+  static const TextPattern kBullet(R"((?<![^\n\f])([ \t]{0,64}+)((?:•|◦|▪|‣|⁃|[-*]))[ \t])");
+  std::vector<size_t> open_indentations;
+  for (const TextPattern::Match& line : kBullet.FindAllMatches(text)) {
+    const size_t indentation = line[1].size();
+    std::erase_if(open_indentations, [&](size_t other) { return other >= indentation; });
+    open_indentations.push_back(indentation);
+    for (ComparedWord& bullet : SelectWords(words, line[2])) {
+      bullet.bullet_level = open_indentations.size();
+      bullet.bullet_indentation = indentation;
+    }
+  }
+}
+
 struct TableRow {
   std::string_view text;
   bool starts_page = false;
@@ -367,10 +394,22 @@ void RemoveLayoutRows(std::vector<ComparedWord>& words, std::string_view text,
 
 }  // namespace
 
+bool MayChangeHeadingColumn(const ComparedWord& old_word, const ComparedWord& new_word) {
+  return old_word.is_in_table != new_word.is_in_table && old_word.key == new_word.key &&
+         old_word.heading_hash != 0 && old_word.heading_hash == new_word.heading_hash &&
+         old_word.heading_column != new_word.heading_column;
+}
+
 bool MovesToAnotherTabColumn(const ComparedWord& old_word, const ComparedWord& new_word) {
   return old_word.tab_column > 0 && new_word.tab_column > 0 && old_word.key == new_word.key &&
          !old_word.is_label && old_word.tab_column != new_word.tab_column &&
          old_word.tab_count != new_word.tab_count && old_word.tab_stop != new_word.tab_stop;
+}
+
+bool ChangesBulletLevel(const ComparedWord& old_word, const ComparedWord& new_word) {
+  return old_word.bullet_level > 0 && new_word.bullet_level > 0 &&
+         old_word.bullet_level != new_word.bullet_level &&
+         old_word.bullet_indentation != new_word.bullet_indentation;
 }
 
 ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
@@ -381,6 +420,9 @@ ComparedDocument::ComparedDocument(std::string_view source, WordKeys& keys)
   MarkLabels(words, outline);
   MarkHollowBullets(words, keys);
   MarkTabColumns(words, text);
+  MarkHeadingColumns(words);
+  MarkBulletLevels(words, text);
+  MarkQuotedLines(words, text);
   for (const SectionReference& reference : ListInternalReferences(text, outline)) {
     const WordSpan reference_words = SelectWords(words, reference.text);
     if (!reference_words.empty())

@@ -1,6 +1,8 @@
 #include "comparison/word_edits.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 
 namespace seqsplit {
 namespace {
@@ -206,6 +208,16 @@ bool IsInTable(WordSpan words, size_t begin, size_t end) {
          (end < words.size() && words[end].is_in_table);
 }
 
+// Returns whether `edit` has only the markers of a line break inside a mail's quoted text.
+bool WrapsQuotedLine(WordSpan old_words, WordSpan new_words, const RangePair& edit) {
+  const auto is_marker = [](const ComparedWord& word) { return word.is_quote_marker; };
+  return edit.old_end < old_words.size() && edit.new_end < new_words.size() &&
+         old_words[edit.old_end].quote_depth > 0 &&
+         old_words[edit.old_end].quote_depth == new_words[edit.new_end].quote_depth &&
+         std::ranges::all_of(old_words.subspan(edit.old_begin, edit.GetOldSize()), is_marker) &&
+         std::ranges::all_of(new_words.subspan(edit.new_begin, edit.GetNewSize()), is_marker);
+}
+
 }  // namespace
 
 std::vector<uint32_t> ListKeys(WordSpan words) {
@@ -230,7 +242,19 @@ std::vector<RangePair> FindWordEdits(WordSpan old_words, WordSpan new_words,
   return edits;
 }
 
+const ComparedWord* FindValueInOtherColumn(WordSpan old_words, WordSpan new_words,
+                                           const RangePair& edit) {
+  const auto remove_borders =
+      std::views::filter([](const ComparedWord& word) { return word.text != "|"; });
+  auto old_values = old_words.subspan(edit.old_begin, edit.GetOldSize()) | remove_borders;
+  auto new_values = new_words.subspan(edit.new_begin, edit.GetNewSize()) | remove_borders;
+  const auto [old_value, new_value] =
+      std::ranges::mismatch(old_values, new_values, std::not_fn(MayChangeHeadingColumn));
+  return old_value != old_values.end() && new_value != new_values.end() ? &*new_value : nullptr;
+}
+
 bool IsLayoutEdit(WordSpan old_words, WordSpan new_words, const RangePair& edit) {
+  if (WrapsQuotedLine(old_words, new_words, edit)) return true;
   const bool omits_cell_borders = IsInTable(old_words, edit.old_begin, edit.old_end) !=
                                   IsInTable(new_words, edit.new_begin, edit.new_end);
   return FormatWithoutLayout(old_words, edit.old_begin, edit.old_end, omits_cell_borders) ==

@@ -20,4 +20,9 @@ std::vector<RangePair> FindWordEdits(WordSpan old_words, WordSpan new_words,
 // Returns whether `edit` only hyphenates a word at a line end, or turns text into a table row.
 bool IsLayoutEdit(WordSpan old_words, WordSpan new_words, const RangePair& edit);
 
+// Pairs the words of the sides of `edit` in order, without cell borders. Returns the new word of
+// the first pair that MayChangeHeadingColumn accepts, or null.
+const ComparedWord* FindValueInOtherColumn(WordSpan old_words, WordSpan new_words,
+                                           const RangePair& edit);
+
 }  // namespace seqsplit

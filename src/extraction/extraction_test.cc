@@ -51,6 +51,18 @@ TEST(FieldSchemaTest, RejectsMalformedFields) {
   EXPECT_FALSE(FieldSchema::ParseFieldList(std::vector<std::string>{"rent", " rent: again"}));
 }
 
+// A known issue, which tests/known_bugs runs.
+TEST(FieldExtractionTest, DISABLED_LongTextWithoutPageBreaksHasNoPageOne) {
+  const auto generate_value = [](const ModelRequest&) {
+    return std::string(R"({"verbatim_quote": "The rent is EUR 900", "value": "900"})");
+  };
+  const std::string document = "Lease" + std::string(200, '\n') + "The rent is EUR 900.";
+  const json field =
+      ExtractFields(MakeSchema({"rent"}), document, AddVerdicts(generate_value)).value()["rent"];
+  ASSERT_EQ(field["status"], "found");
+  EXPECT_NE(field["page"], 1) << "the value has the first page";
+}
+
 TEST(FieldExtractionTest, GivesAPageOnlyForTextThatTheDocumentHas) {
   const std::string document =
       "Acme GmbH is the landlord.\fThe rent is EUR 900\na month.\f"
@@ -136,6 +148,10 @@ TEST(FieldExtractionTest, QuotationHasItsTypedCheckBoxAndTrackedSign) {
   EXPECT_EQ(ExtractField(kRedline, "-$400", "is -[deleted: $400][inserted: $500]")["status"],
             "unsupported");
   EXPECT_EQ(ExtractField("| Net | - $500 |", "$500", "Net - $500")["status"], "unsupported");
+  EXPECT_EQ(ExtractField("| Net | <$500> |", "500", "Net <$500>")["status"], "unsupported");
+  EXPECT_EQ(ExtractField("| Net | <$500> |", "-$500", "Net <$500>")["status"], "found");
+  EXPECT_EQ(ExtractField("| Net | minus $500 |", "-$500", "Net minus $500")["status"], "found");
+  EXPECT_EQ(ExtractField("| Net | $500 CR |", "$500 CR", "Net $500 CR")["status"], "found");
 }
 
 TEST(FieldExtractionTest, UncertainConfirmationMarksTheValue) {

@@ -90,7 +90,8 @@ std::set<std::pair<std::u32string, bool>> ListSignedNumbers(std::string_view tex
         text.substr(0, offset).substr(offset - std::min(offset, kMaxPrefixByteCount)));
     // A leading point is a part of its word, except after a minus sign.
     const std::u32string key = word.key.substr(word.key[0] == '.');
-    numbers.emplace(key, word.is_loss || word.has_detached_minus || kMinus.OccursIn(prefix));
+    numbers.emplace(key, word.is_loss || word.has_detached_minus || word.has_negative_marker ||
+                             kMinus.OccursIn(prefix));
     if (kParenthesis.OccursIn(prefix)) numbers.emplace(key, true);
   }
   return numbers;

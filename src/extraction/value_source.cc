@@ -31,7 +31,7 @@ void AppendScalars(const json& value, std::vector<json>& scalars) {
 // empty key. Without a currency, "m", "mm" and "millimetres" are units.
 std::u32string_view GetContinuation(std::span<const TextWord> words, const TextWord& word) {
   if (&word == &words.back() || !IsNumber(word) ||
-      !ContinuesNumber(word.source, {word.source.end(), words.back().source.end()}))
+      !ContinuesNumber({words.front().source.begin(), words.back().source.end()}, word.source))
     return {};
   const std::u32string_view next_key = (&word)[1].key;
   const bool has_currency =

@@ -65,6 +65,9 @@ Result<AnalyzedFile> AnalyzeFile(std::string_view name, std::string_view text) {
     }
     file.passages.push_back({static_cast<uint32_t>(begin), static_cast<uint32_t>(end),
                              static_cast<uint32_t>(terms.terms.size())});
+    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<std::string> joined_terms,
+                              ListDehyphenatedTerms(passage));
+    terms.terms.insert(terms.terms.end(), joined_terms.begin(), joined_terms.end());
     file.rows.push_back(FormatRow(std::move(terms)));
   }
   file.passages.shrink_to_fit();

@@ -24,6 +24,11 @@ constexpr std::chrono::milliseconds kIndexPollInterval(20);
 constexpr size_t kMaxReadThreadCount = 8;
 constexpr size_t kMaxConcurrentTextBytes = size_t{4} << 20;
 
+bool IsSameBlob(const std::shared_ptr<const FileInfo>& left,
+                const std::shared_ptr<const FileInfo>& right) {
+  return left->id == right->id && left->blob_id == right->blob_id;
+}
+
 void AddUnmatchedPassages(std::span<const std::shared_ptr<const IndexedFile>> files,
                           std::vector<TermMatch>& matches) {
   std::set<std::pair<size_t, size_t>> matched;
@@ -83,9 +88,9 @@ int64_t SearchService::GetIndexBytes() const { return index_->GetByteCount(); }
 bool SearchService::IsIndexFull() const { return index_->IsFull(); }
 
 // A file that is gone can have been replaced, so the search then starts again with the current
-// ones.
+// ones. After kMinReadCount reads, that needs a changed list and ends at the deadline.
 Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Selector* selector) {
-  constexpr int kMaxReadCount = 4;
+  constexpr int kMinReadCount = 4;
   const auto deadline = std::chrono::steady_clock::now() + query.index_timeout;
   for (int read_count = 0;;) {
     SearchResult result;
@@ -94,8 +99,14 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
     if (!are_files_current) continue;
     search_slots_.acquire();
     const std::shared_ptr<void> slot(nullptr, [this](void*) { search_slots_.release(); });
-    SEQSPLIT_RETURN_IF_ERROR(ListHits(std::move(files), query, selector != nullptr, result));
-    if (!ReadPassages(result) && ++read_count < kMaxReadCount) continue;
+    SEQSPLIT_RETURN_IF_ERROR(ListHits(files, query, selector != nullptr, result));
+    if (!ReadPassages(result)) {
+      if (++read_count < kMinReadCount) continue;
+      SearchResult current;
+      SEQSPLIT_ASSIGN_OR_RETURN(const FileList current_files, SelectFiles(query, current));
+      result.has_changed_files = !std::ranges::equal(files, current_files, IsSameBlob);
+      if (result.has_changed_files && std::chrono::steady_clock::now() < deadline) continue;
+    }
     if (selector != nullptr && !result.hits.empty()) RerankHits(*selector, query, result.hits);
     std::erase_if(result.hits, [&](const SearchHit& hit) { return hit.score < query.min_score; });
     result.hits.resize(std::min(result.hits.size(), query.max_hit_count));

@@ -21,7 +21,7 @@ struct SearchQuery {
   size_t max_hit_count = 10;
   double min_score = 0;
   std::function<bool(const FileInfo&)> includes_file;  // Optional.
-  // How long the search waits for files that are not indexed yet.
+  // How long the search waits for files that are not indexed yet, or that keep being replaced.
   std::chrono::milliseconds index_timeout = std::chrono::seconds(5);
 };
 
@@ -41,8 +41,11 @@ struct SearchResult {
   std::vector<std::shared_ptr<const FileInfo>> unsearched_files;
   size_t unindexed_file_count = 0;
   bool has_unreachable_files = false;
+  bool has_changed_files = false;  // A hit's file was erased during each attempt.
 
-  bool IsComplete() const { return unindexed_file_count == 0 && !has_unreachable_files; }
+  bool IsComplete() const {
+    return unindexed_file_count == 0 && !has_unreachable_files && !has_changed_files;
+  }
 };
 
 // Finds passages in the files of matters. A complete result depends only on the query, the searched

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <thread>
+#include <utility>
 
 #include "search/passage_splitter.h"
 #include "search/search_terms.h"
@@ -52,6 +53,39 @@ TEST(PassageSplitterTest, KeepsADeletionAcrossAPageBreakWhole) {
                                     "No pets.", "End."));
 }
 
+TEST(PassageSplitterTest, KeepsASentenceAcrossAPageBreakWhole) {
+  const char* list =
+      "It \fmust not:\n(a) Let.\n(b) Keep animals of any kind on the premises during the term.";
+  for (const std::string sentence :
+       {"It is capped at $5 \fmillion.", "In no event is the \fLandlord liable.",
+        "In no event\n\fshall it pay.", "The Seller \fshall not pay Mrs. Roe or Acme\nInc. a fee.",
+        "| Fee. | It is \fNot due. | $5 |",
+        "It \fis not due on Jan. 5 or to Prof. Roe, whatever else the parties have agreed before.",
+        list}) {
+    for (std::string text; text.size() < 1300; text += "The lift is clean.\n") {
+      const std::string document = text + sentence + "\nNo pets.\n\fEnd";
+      std::vector<std::string> passages;
+      for (const auto [begin, end] : SplitIntoPassages(document))
+        passages.push_back(document.substr(begin, end - begin));
+      ASSERT_GE(passages.size(), 3);
+      ASSERT_THAT(std::vector(passages.end() - 3, passages.end()),
+                  ElementsAre(testing::EndsWith(sentence), "No pets.", "End"));
+    }
+  }
+}
+
+TEST(PassageSplitterTest, StartsNoPassageInsideANoBreakSpace) {
+  const std::string text = "It is held by the \fLandlord in an account.\u00A0No pets.";
+  EXPECT_EQ(text.substr(SplitIntoPassages(text).back().begin), "No pets.");
+}
+
+TEST(PassageSplitterTest, StartsAPassageAtAPageThatContinuesNoSentence) {
+  for (const char* text :
+       {"Rent; and\n\fb) heat.", "Rent\n\fiv. heat.", "It is due.\n\feBay pays.", "Rent\n\fHeat",
+        "It is due. \fHeat is free.", "| A | 1 |\f| B | 2 |", "It is the “Rent.” \fHeat is free."})
+    EXPECT_EQ(SplitIntoPassages(text).size(), 2) << text;
+}
+
 TEST(PassageSplitterTest, KeepsAValueWithItsLabel) {
   for (const char* format :
        {"| Inspection and repair of roof terrace {0}, including all parts. | ${0}00 |",
@@ -85,6 +119,42 @@ TEST(PassageSplitterTest, StartsAQuotedLineAtItsMarker) {
   }
 }
 
+TEST(PassageSplitterTest, KeepsEachTermOfARunWithoutSpacesWhole) {
+  for (const std::string term : {"36778633", "-$1,250,000.50", "Düsseldorf"}) {
+    std::string text;
+    for (int index = 0; index < 300; ++index) text += (index % 3 == 0 ? "租金" : ";") + term;
+    size_t previous_end = 0;
+    for (const auto [begin, end] : SplitIntoPassages(text)) {
+      EXPECT_EQ(std::exchange(previous_end, end), begin);
+      EXPECT_GE(end, text.rfind(term, end - 1) + term.size()) << term;
+    }
+    EXPECT_EQ(previous_end, text.size());
+  }
+}
+
+TEST(PassageSplitterTest, SplitsARowOfDecimalsAtItsCommas) {
+  for (const char* field : {"321380.82,", "1250.5,", "-97200.745,"}) {
+    std::string text;
+    for (int index = 0; index < 400; ++index) text += field;
+    for (const auto [begin, end] : SplitIntoPassages(text))
+      EXPECT_TRUE(text[end - 1] == ',' || text[end] == ',') << text.substr(begin, end - begin);
+  }
+}
+
+TEST(PassageSplitterTest, SplitsCsvRowsOfDecimalsAtTheirCommas) {
+  std::string text;
+  for (int index = 1; index <= 1200; ++index)
+    text += fmt::format("{}.{}{}", index * 7919 % 900'000, 10 + index % 90,
+                        index % 12 == 0 ? '\n' : ',');
+  for (const auto [begin, end] : SplitIntoPassages(text))
+    EXPECT_TRUE(text[end - 1] == ',' || text[end] == ',' || text[end] == '\n') << end;
+}
+
+TEST(PassageSplitterTest, KeepsTheIntroductionOfAListOnItsPage) {
+  const std::string text = "The Tenant shall \fnot:\n1. Keep a zebra.\n2. Sublet.";
+  EXPECT_EQ(SplitIntoPassages(text).back().begin, text.find("not:"));
+}
+
 class SearchServiceTest : public testing::Test {
  protected:
   SearchResult SearchMatter(const std::string& text, std::chrono::milliseconds timeout = 60s) {
@@ -97,6 +167,16 @@ class SearchServiceTest : public testing::Test {
     std::vector<std::pair<std::string, double>> scores;
     for (const SearchHit& hit : SearchMatter(text).hits) scores.emplace_back(hit.text, hit.score);
     return scores;
+  }
+
+  // Each of the next `replacement_count` reads of a hit finds its file replaced.
+  void ReplaceFilesBeforeReads(int replacement_count) {
+    library_->SetReadListener([this, replacement_count](const FileInfo& file) mutable {
+      if (replacement_count-- <= 0) return;
+      library_->AddFile("m", fmt::format("version{}", replacement_count), "The rent is due.");
+      library_->DeleteFile("m", file.id);
+      library_->EraseText(file.id);
+    });
   }
 
   std::shared_ptr<TestLibrary> library_ = std::make_shared<TestLibrary>();
@@ -146,6 +226,14 @@ TEST_F(SearchServiceTest, FindsEveryWordOfAFileAndItsName) {
     ASSERT_EQ(result.hits.size(), 1) << word;
     EXPECT_EQ(result.hits[0].file->name, "AcmeLease2024.txt") << word;
   }
+}
+
+TEST_F(SearchServiceTest, FindsAHyphenatedWordWithoutItsHyphen) {
+  library_->AddFile("m", "lease",
+                    "Vander-meulen, Gewähr-\n leistung, sub\u00ad\nlicensees, non-sub-let, a - b");
+  for (const char* word : {"Vandermeulen", "meulen", "Gewährleistung", "sublicensee", "sublet"})
+    EXPECT_EQ(SearchMatter(word).hits.size(), 1) << word;
+  EXPECT_EQ(SearchMatter("ab").hits.size(), 0);
 }
 
 TEST_F(SearchServiceTest, CountsAFunctionWordBesideOthersOnlyAsAnAcronym) {
@@ -211,6 +299,29 @@ TEST_F(SearchServiceTest, ReportsUnreadableFilesAndIndexesThemLaterWhilePaused) 
   EXPECT_EQ(SearchMatter("rent").hits.size(), 1);
   library_->SetReadable(false);
   EXPECT_FALSE(SearchMatter("rent").IsComplete());
+}
+
+TEST_F(SearchServiceTest, FindsAFileThatIsReplacedDuringManyReads) {
+  library_->AddFile("m", "lease", "The rent is due.");
+  ReplaceFilesBeforeReads(6);
+  const SearchResult result = SearchMatter("rent");
+  EXPECT_TRUE(result.IsComplete());
+  EXPECT_EQ(result.hits.size(), 1);
+}
+
+TEST_F(SearchServiceTest, IsIncompleteIfAFileIsReplacedDuringEveryRead) {
+  library_->AddFile("m", "lease", "The rent is due.");
+  ReplaceFilesBeforeReads(INT_MAX);
+  EXPECT_FALSE(SearchMatter("rent", 500ms).IsComplete());
+}
+
+TEST_F(SearchServiceTest, SkipsAnErasedFileThatIsStillListed) {
+  library_->AddFile("m", "lease", "The rent is due.");
+  ASSERT_EQ(SearchMatter("rent").hits.size(), 1);
+  library_->EraseText("lease");
+  const SearchResult result = SearchMatter("rent");
+  EXPECT_TRUE(result.IsComplete());
+  EXPECT_THAT(result.hits, testing::IsEmpty());
 }
 
 TEST_F(SearchServiceTest, StopsAtItsMemoryLimitAndContinuesAfterAnErasure) {

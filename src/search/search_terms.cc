@@ -226,6 +226,18 @@ Result<TextTerms> ExtractTerms(std::string_view text) {
   return result;
 }
 
+Result<std::vector<std::string>> ListDehyphenatedTerms(std::string_view text) {
+  // A letter has at most two bytes, which covers Latin, Greek and Cyrillic.
+  static const TextPattern kHyphenatedWord(
+      R"((?<![A-Za-z])((?:[A-Za-z]|[\xC3-\xD3][\x80-\xBF]){1,40}+))"
+      R"((?:-|\xE2\x80\x90|\xC2\xAD(?=[\r\n]))(?:\r?\n[ \t]*+)?+(?=((?1))))");
+  std::string words;
+  for (const TextPattern::Match& match : kHyphenatedWord.FindAllMatches(text))
+    words.append(match[1]).append(match[2]).append(" ");
+  SEQSPLIT_ASSIGN_OR_RETURN(TextTerms result, ListWordTerms(FoldText(words)));
+  return std::move(result.terms);
+}
+
 Result<std::vector<std::string>> ListQueryTerms(std::span<const std::string> texts) {
   std::vector<std::string> distinct_terms;
   const auto add_term = [&](const std::string& term) {

@@ -26,6 +26,10 @@ struct TextTerms {
 
 Result<TextTerms> ExtractTerms(std::string_view text);
 
+// Returns a term for each two words of `text` with a hyphen between them, joined. A line's end can
+// have divided one word.
+Result<std::vector<std::string>> ListDehyphenatedTerms(std::string_view text);
+
 // Returns the distinct terms of alternative wordings, whose size the caller must limit. A function
 // word counts if it is in capitals beside lowercase letters, or if its wording has no other words.
 Result<std::vector<std::string>> ListQueryTerms(std::span<const std::string> texts);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "library/library_reader.h"
 
@@ -23,7 +24,19 @@ class TestLibrary final : public LibraryReader {
     ChangeTable(matter_id, [&](FileTable& table) { table.files.erase(name); });
   }
 
+  // The file's table still lists it.
+  void EraseText(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    texts_.erase(name);
+  }
+
   void SetReadable(bool is_readable) { is_readable_ = is_readable; }
+
+  // `listener` precedes each ReadText of the calling thread, and so none of the index's.
+  void SetReadListener(std::function<void(const FileInfo&)> listener) {
+    read_listener_ = std::move(listener);
+    listener_thread_id_ = std::this_thread::get_id();
+  }
 
   Result<std::vector<Matter>> ListAllMatters() override {
     const std::scoped_lock lock(mutex_);
@@ -44,7 +57,9 @@ class TestLibrary final : public LibraryReader {
 
   Result<FileText> ReadText(const FileInfo& file) override {
     if (!is_readable_) return MakeError(ErrorCode::kUnavailable, "no replica is reachable");
+    if (std::this_thread::get_id() == listener_thread_id_) read_listener_(file);
     const std::scoped_lock lock(mutex_);
+    if (!texts_.contains(file.id)) return MakeError(ErrorCode::kNotFound, "the file is erased");
     return FileText{texts_.at(file.id)};
   }
 
@@ -77,6 +92,8 @@ class TestLibrary final : public LibraryReader {
   std::map<std::string, std::string> texts_;
   std::atomic<bool> is_readable_ = true;
   std::function<void()> listener_;
+  std::function<void(const FileInfo&)> read_listener_;
+  std::atomic<std::thread::id> listener_thread_id_;
 };
 
 }  // namespace seqsplit

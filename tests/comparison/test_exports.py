@@ -125,6 +125,16 @@ def test_page_saves_and_copies_an_answer_with_its_formatting(page, staff_key, tm
     assert re.search("<strong[^>]*>not</strong>", html) and "<table" in html
 
 
+def test_spreadsheet_has_the_lines_of_a_table_that_is_shown_as_text(page, staff_key, tmp_path):
+    answer = "| Item | Fee |\n|---|---|\n| Rent | 5 |\n\n| Item | Fee |\n|---|---|\n| Tax | 7 | 9 |"
+    page.find("textarea")
+    page.browser.execute_script(REPLACE_ANSWER_SCRIPT, answer)
+    page.ask_question("List the fees.", token_count=8)
+    page.wait_for_answers(1)
+    rows, _ = read_sheet(page.download_file(".save-xlsx", tmp_path / "Conversation answer.xlsx"))
+    assert {"Rent", "| Tax | 7 | 9 |"} <= {row[0] for row in rows}
+
+
 def test_word_export_of_a_follow_up_has_the_files_warnings(page, staff_key, tmp_path):
     page.find("textarea")
     page.drop_file("lease.docx", build_annotated_docx("The fee is [deleted: $7] $9."))

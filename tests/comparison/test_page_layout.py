@@ -1,7 +1,10 @@
 """Pagination and the style of bullets add no change to a comparison."""
 
+from pathlib import Path
+
 import pytest
 from document_support import build_docx, build_paragraph, convert, draw_pdf
+from documents.test_documents_cell_lines import build_bullet_docx, build_docx_row
 
 from comparison.test_comparison import compare_files
 
@@ -128,3 +131,24 @@ def test_bullet_of_a_distant_list_states_no_choice(tmp_path):
     prose = 10 * build_paragraph("It is agreed.")
     files = [build_option_list(bullets, "Arial", prose) for bullets in ("○○", "○●")]
     assert compare_contents(tmp_path, *files) == []
+
+
+def test_bullet_that_changes_its_level_is_a_change(tmp_path):
+    files = [
+        f"<html><ul><li>For a fee:<ul><li>Cleaning{items}</ul></html>".encode()
+        for items in ("</ul><li>Parking", "<li>Parking</ul>")
+    ]
+    [change] = compare_contents(tmp_path, *files)
+    assert change["new_text"] + change["text_after"] == "• (level 2) Parking"
+
+
+def test_file_that_starts_with_a_nested_bullet_equals_its_html(tmp_path: Path) -> None:
+    docx = build_bullet_docx("  • Rent\n  • Heat\n• Fees\n  • Tax")
+    html = b"<html><ul><li>Rent<li>Heat<li>Fees<ul><li>Tax"
+    assert compare_contents(tmp_path, docx, html) == []
+
+
+def test_amount_that_becomes_a_word_is_the_only_change(tmp_path):
+    files = [build_docx_row([["Rent", "Heat"], ["$900", value]]) for value in ("$50", "Included")]
+    changes = [(item["old_text"], item["new_text"]) for item in compare_contents(tmp_path, *files)]
+    assert changes == [("$50", "Included")]

@@ -63,8 +63,8 @@ def test_edited_amount_keeps_the_row_of_its_item():
     assert convert(build_html_row(cells))["text"].startswith("| Rent | $900 |\n| Heat |")
 
 
-def test_nested_bullets_are_indented():
-    expected = "• Heating\n• For a fee:\n  • Cleaning\n    • Weekly\n• Parking"
+def build_bullet_docx(text: str) -> bytes:
+    """Each line of `text` is a bullet with two spaces for each level."""
     levels = "".join(build_level(index, "bullet", "•") for index in range(3))
     numbering = f'<w:abstractNum w:abstractNumId="1">{levels}</w:abstractNum>'
     numbering += '<w:num w:numId="1"><w:abstractNumId w:val="1"/></w:num>'
@@ -72,8 +72,25 @@ def test_nested_bullets_are_indented():
         build_paragraph(
             line.lstrip(" •"), properties=build_list_properties(1, line.index("•") // 2)
         )
-        for line in expected.splitlines()
+        for line in text.splitlines()
     )
-    assert convert(build_docx(body, numbering=numbering))["text"] == expected
+    return build_docx(body, numbering=numbering)
+
+
+def test_first_line_keeps_only_the_indentation_of_a_bullet() -> None:
+    expected = "  • Rent\n  • Heat\n• Fees"
+    assert convert(build_bullet_docx(expected))["text"] == expected
+    assert convert(b"\n \n  - Rent\n  - Heat")["text"] == "  - Rent\n  - Heat"
+    assert convert(b"\n  -5 degrees")["text"] == "-5 degrees"
+
+
+def test_html_list_between_the_items_of_another_is_indented() -> None:
+    html = b"<html><ul><li>For a fee:</li> <ul> <li>Cleaning</li> </ul> <li>Parking</li></ul>"
+    assert convert(html)["text"] == "• For a fee:\n  • Cleaning\n• Parking"
+
+
+def test_nested_bullets_are_indented():
+    expected = "• Heating\n• For a fee:\n  • Cleaning\n    • Weekly\n• Parking"
+    assert convert(build_bullet_docx(expected))["text"] == expected
     html = "<ul><li>Heating<li>For a fee:<ul><li>Cleaning<ul><li>Weekly</ul></ul><li>Parking</ul>"
     assert convert(f"<html>{html}</html>".encode())["text"] == expected

@@ -302,3 +302,35 @@ def test_mail_source_inside_a_text_gives_a_warning():
 def test_western_label_has_a_warning_if_the_language_needs_another(text, encoding):
     reply = convert(HEADER + build_part("text/plain; charset=iso-8859-1", text.encode(encoding)))
     assert ("charset label" in str(reply["warnings"])) == (encoding != "latin1")
+
+
+@pytest.mark.parametrize(
+    "sentence",
+    ["We offer $2 million for Section 4. ", "we offer 500 dollars for it now and ", "我们接受。"],
+)
+@pytest.mark.parametrize(
+    ("media_type", "body_format"),
+    [("text/plain", "We refuse.\r\n> {}"), ("text/html", "We refuse.<blockquote type=cite>{}")],
+)
+def test_each_part_of_a_long_quoted_line_has_its_marker(media_type, body_format, sentence):
+    body = body_format.format(sentence * 100).encode()
+    text = convert(HEADER + build_part(f"{media_type}; charset=utf-8", body))["text"]
+    lines = text.partition("We refuse.")[2].strip().splitlines()
+    assert all(line.startswith("> ") and len(line.encode()) <= 400 for line in lines)
+    assert not any(line[-1].isdigit() for line in lines)
+    assert "".join("".join(lines).replace(">", "").split()) == sentence.replace(" ", "") * 100
+
+
+def test_long_quoted_line_is_not_divided_inside_a_deletion():
+    body = "<blockquote type=cite>" + ("We <del>" + "do not " * 30 + "</del> agree. ") * 9
+    text = convert(HEADER + build_part("text/html", body.encode()))["text"]
+    assert text.count("[deleted: ") == 9 and text.count("\n> ") > 3
+    assert all(line.count("[") == line.count("]") for line in text.splitlines())
+
+
+@pytest.mark.parametrize("amount", ["$500 U.S. Dollars", "5 million Hong Kong dollars"])
+def test_long_quoted_line_is_not_divided_inside_an_amount(amount):
+    lines = [f"> {'so ' * count}{amount} {'on ' * 50}" for count in range(120, 135)]
+    text = convert(HEADER + build_part("text/plain", "\r\n".join(lines).encode()))["text"]
+    assert text.count("> ") == 2 * len(lines)
+    assert text.count(amount) == len(lines)

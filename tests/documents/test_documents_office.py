@@ -290,3 +290,23 @@ def test_truncated_tiff_gives_a_warning():
 def test_docx_drop_cap_starts_the_next_paragraph(kind, expected_text):
     initial = build_paragraph("1", properties=f'<framePr dropCap="{kind}" lines="3"/>')
     assert convert(build_docx(initial + build_paragraph("5 days")))["text"] == expected_text
+
+
+def test_rtf_deleted_insertion_and_source_of_a_move_are_deleted() -> None:
+    deletion, insertion = r"\deleted\revauthdel1 ", r"\revised\revauth1 "
+    runs = [
+        f"{{{deletion}{insertion}not}}",
+        f"{{{insertion}{deletion}not}}",
+        f"{{{deletion}{{{insertion}not}}}}",
+        r"{\mvf\mvauth1 not}",
+        rf"{{{deletion}\mvf\mvauth1 not}}",
+    ]
+    body = "".join(rf"May {run} sublet {{{insertion}it}} now.\par " for run in runs)
+    text = convert(rf"{{\rtf1{{\*\revtbl{{Unknown;}}{{Ana;}}}}{body}}}".encode())["text"]
+    assert text.splitlines() == ["May [deleted: not] sublet [inserted: it] now."] * len(runs)
+
+
+@pytest.mark.parametrize("reset", [r"\mvf0", r"\pard\plain"])
+def test_rtf_text_after_the_reset_of_a_move_is_current(reset: str) -> None:
+    text = convert(rf"{{\rtf1\mvf No pets.\par{reset} Rent is $500.\par}}".encode())["text"]
+    assert text.splitlines()[-1] == "Rent is $500."

@@ -89,3 +89,30 @@ def test_name_under_a_wavy_signature_is_current():
 def test_large_letter_joins_a_word_only_with_evidence(initial, rest, expected_start):
     text = read_words(lambda canvas: draw_drop_cap(canvas, initial, rest, gap=3))
     assert text.startswith(expected_start)
+
+
+def convert_options(draw_shape):
+    def paint(canvas):
+        canvas.drawString(72, 700, "Pets:")
+        canvas.drawString(131, 700, "Yes  /  No")
+        draw_shape(canvas)
+
+    return convert(draw_pdf(paint))
+
+
+@pytest.mark.parametrize(
+    ("draw_shape", "has_warning"),
+    [
+        (lambda canvas: canvas.ellipse(126, 694, 156, 714), True),
+        (lambda canvas: canvas.circle(141, 704, 9.5), True),
+        (lambda canvas: canvas.arc(126, 694, 156, 714, 20, 330), True),
+        (lambda canvas: canvas.roundRect(126, 694, 90, 20, 4), False),
+        (lambda canvas: canvas.circle(120, 704, 5), False),
+        (lambda canvas: canvas.circle(141, 704, 90), False),
+    ],
+    ids=["ellipse", "small circle", "open loop", "frame", "bullet", "seal"],
+)
+def test_circled_option_has_a_warning(draw_shape, has_warning):
+    document = convert_options(draw_shape)
+    assert document["text"] == "Pets: Yes / No"
+    assert ("circle" in str(document["warnings"])) == has_warning

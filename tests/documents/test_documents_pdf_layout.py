@@ -2,6 +2,7 @@
 
 import pytest
 from document_support import convert, draw_pdf, export_with_libreoffice
+from reportlab.pdfgen.canvas import Canvas
 
 from documents.test_documents_pdf_drawing import CLAUSE, draw_lines, read_words
 
@@ -305,3 +306,79 @@ def test_large_letter_before_a_hanging_indent_joins_no_word(third_line_x, start)
         canvas.drawString(third_line_x, 672, "lease is late.")
 
     assert convert(draw_pdf(paint))["text"].startswith(start)
+
+
+def convert_justified_lines(lines: list[str], last_line: str) -> str:
+    def paint(canvas: Canvas) -> None:
+        for index, line in enumerate(lines):
+            word_space = (170 - canvas.stringWidth(line)) / line.count(" ")
+            x = 72.0
+            for word in line.split():
+                canvas.drawString(x, 700 - 14 * index, f"{word} ")
+                x += canvas.stringWidth(f"{word} ") + word_space
+        canvas.drawString(72, 700 - 14 * len(lines), last_line)
+
+    return convert(draw_pdf(paint))["text"]
+
+
+def test_justified_lines_of_few_words_are_no_table() -> None:
+    lines = [
+        "It is agreed that the courts in",
+        "Edinburgh Has Exclusive",
+        "Jurisdiction Concerning",
+    ]
+    text = convert_justified_lines(lines, "Subcontractors.")
+    assert text.split() == [*" ".join(lines).split(), "Subcontractors."]
+
+
+def test_table_at_the_right_edge_of_justified_prose_stays_a_table() -> None:
+    text = convert_justified_lines(
+        ["It is agreed that the fees are:", "Rent $900", "Heat $100"], "Signed."
+    )
+    assert "| Rent | $900 |\n| Heat | $100 |" in text
+
+
+def test_table_below_justified_prose_keeps_a_first_row_with_a_long_label() -> None:
+    lines = ["It is agreed that the fees are:", "Telecommunications $900", "Electricity $100"]
+    text = convert_justified_lines([*lines, "Heat $200"], "Signed.")
+    assert "| Telecommunications | $900 |" in text
+
+
+def test_headings_at_the_right_edge_of_prose_stay_in_their_table() -> None:
+    def paint(canvas: Canvas) -> None:
+        canvas.drawString(72, 700, CLAUSE[0])
+        right = 72 + canvas.stringWidth(f"{CLAUSE[0]} ")
+        canvas.drawRightString(right - 60, 686, "2024 ")
+        canvas.drawRightString(right, 686, "2023 ")
+        canvas.drawString(72, 672, "Maintenance of the premises ")
+        for y, label, offset in [(658, "Roof ", 60), (644, "Heat ", 0)]:
+            canvas.drawString(72, y, label)
+            canvas.drawRightString(right - offset, y, "X ")
+
+    lines = read_lines(paint)
+    assert "|  | 2024 | 2023 |" in lines
+    assert lines[-2:] == ["| Roof | X |  |", "| Heat |  | X |"]
+
+
+def test_fixed_width_table_as_wide_as_its_title_keeps_its_empty_cells() -> None:
+    lines = ["Rents for the unit 12A", "Year  Rent  Heat  Fees", "2024  9000  1000  2000"]
+    lines += ["2025        1100  2100", "2026  9200        2200"]
+
+    def paint(canvas: Canvas) -> None:
+        canvas.setFont("Courier", 10)
+        for index, line in enumerate(lines):
+            canvas.drawString(72, 700 - 12 * index, line)
+
+    assert read_lines(paint)[-2:] == ["| 2025 |  | 1100 | 2100 |", "| 2026 | 9200 |  | 2200 |"]
+
+
+@pytest.mark.parametrize("column_indexes", [[0, 1, 0], [1, 0, 0], [1, 1, 1]])
+def test_lone_amounts_keep_their_column_below_two_headings(column_indexes: list[int]) -> None:
+    def paint(canvas: Canvas) -> None:
+        canvas.drawString(220, 700, "Debit")
+        canvas.drawString(390, 700, "Credit")
+        for row_index, column_index in enumerate(column_indexes):
+            canvas.drawString(220 + 170 * column_index, 684 - 16 * row_index, "$900")
+
+    rows = [["| $900 |  |", "|  | $900 |"][index] for index in column_indexes]
+    assert read_lines(paint) == ["| Debit | Credit |", *rows]

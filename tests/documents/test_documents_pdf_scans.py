@@ -251,3 +251,30 @@ def test_underlined_word_of_another_script_is_no_scribble():
     ImageDraw.Draw(scan).line(underline, fill=0, width=3)
     expected_text = " ".join([*CLAUSE * 5, "Иванъ"])
     assert read_searchable_scan(scan, draw_clauses_and_word, word="Иванъ") == expected_text
+
+
+def test_greek_word_under_random_noise_is_omitted():
+    scan = scan_first_page(draw_pdf(draw_clauses_and_fee))
+    patch, position = blur_amount(scan)
+    noise = random.Random(1).randbytes(patch.width * patch.height)
+    scan.paste(Image.frombytes("L", patch.size, noise), position)
+
+    def draw_layer(canvas, mode):
+        for index, line in enumerate(CLAUSE * 5):
+            canvas.drawString(72, 760 - 14 * index, line, mode=mode)
+        canvas.drawString(100, 600, "αβγδ", mode=mode)
+
+    assert "αβγδ" not in read_searchable_scan(scan, draw_layer)
+
+
+def read_scribbled_word(word):
+    scan = scan_clauses_and_word(word).convert("L")
+    draw_scribble(scan, int(99 + stringWidth(word, "DejaVu", 10)))
+    text = read_searchable_scan(scan, draw_clauses_and_word, word=word)
+    assert text.startswith(" ".join(CLAUSE * 5))
+    return text.split()[-1]
+
+
+@pytest.mark.parametrize("word", ["Ann", "Wilson"])
+def test_scribbled_word_that_ocr_reads_only_in_part_is_omitted(word):
+    assert read_scribbled_word(word) == "[illegible]"

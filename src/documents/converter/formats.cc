@@ -18,7 +18,15 @@ constexpr int kMaxNestingDepth = 8;
 constexpr size_t kMaxWarningCount = 20;
 constexpr size_t kMaxNameLength = 100;
 
-// Returns `text` with "\n" line ends, and without white space at the end of a line or the text.
+bool StartsWithBullet(std::string_view text) {
+  return std::ranges::any_of(
+      std::array{"•"sv, "◦"sv, "▪"sv, "‣"sv, "⁃"sv, "-"sv, "*"sv}, [&](std::string_view bullet) {
+        return text.starts_with(bullet) && text.find_first_of(" \t") == bullet.size();
+      });
+}
+
+// Returns `text` with "\n" line ends, and without white space at the end of a line or around the
+// text. An initial bullet keeps its indentation, which is its level.
 std::string NormalizeLines(const std::string& text) {
   std::string normalized;
   for (size_t index = 0; index < text.size(); ++index) {
@@ -28,7 +36,9 @@ std::string NormalizeLines(const std::string& text) {
     normalized += ends_line ? '\n' : text[index];
   }
   normalized.erase(normalized.find_last_not_of(" \t\n\f") + 1);
-  return normalized.erase(0, normalized.find_first_not_of(" \t\n"));
+  const size_t begin = std::min(normalized.find_first_not_of(" \t\n"), normalized.size());
+  const bool keeps_indentation = StartsWithBullet(std::string_view(normalized).substr(begin));
+  return normalized.erase(0, keeps_indentation ? normalized.rfind('\n', begin) + 1 : begin);
 }
 
 // Replaces each run of "\r" that no "\n" follows by as many "\n".

@@ -18,8 +18,6 @@ namespace {
 
 constexpr char kFirstMarkCode = '\x10';
 constexpr int kMarkCount = 5;
-// Until FinishNotation, these stand for the brackets of a change or a comment.
-constexpr char kNotationBegin = '\x0E', kNotationEnd = '\x0F';
 constexpr std::string_view kWhiteSpace = " \t\n\r\f";
 
 // kStruck is a deletion without Mark::kTracked.

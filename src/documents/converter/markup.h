@@ -10,6 +10,9 @@
 
 namespace seqsplit {
 
+// Until FinishNotation, these stand for the brackets of a change or a comment.
+inline constexpr char kNotationBegin = '\x0E', kNotationEnd = '\x0F';
+
 // kTracked accompanies a kDeleted that an editor recorded. The unmarked text around such a deletion
 // was also in the old version, which is unknown for a strike-through.
 enum class Mark : uint8_t { kDeleted, kInserted, kSuperscript, kSubscript, kTracked };

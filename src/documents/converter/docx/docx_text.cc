@@ -15,6 +15,7 @@
 #include "documents/converter/docx/docx_numbering.h"
 #include "documents/converter/docx/docx_objects.h"
 #include "documents/converter/docx/docx_shapes.h"
+#include "documents/converter/docx/docx_tab_stops.h"
 #include "documents/converter/docx/docx_table.h"
 #include "documents/converter/formats.h"
 #include "documents/converter/image/ocr.h"
@@ -122,6 +123,7 @@ class DocxTextExtractor {
     const pugi::xml_node body = package_.GetPart("officeDocument").child("body");
     sections_ = body.select_nodes("sectPr | .//pPr/sectPr");
     sections_.sort();
+    skipped_column_counts_ = CountSkippedTabColumns(body, styles_);
     std::string text = ExtractChildren(body);
     if (HasUnexplainedColor(colored_texts_))
       AddWarning(document_, fmt::format("{}.", kColorWarning));
@@ -320,6 +322,8 @@ class DocxTextExtractor {
     if (name == "t" || name == "delText") return ExtractCharacters(element);
     if (name == "r") return ExtractRun(element);
     if (name == "br" && HasValue(element.attribute("type"), "page")) return "\n" + BreakPage();
+    if (name == "tab" && skipped_column_counts_.contains(element))
+      return std::string(1 + skipped_column_counts_.at(element), '\t');
     if (kCharacterElements.contains(name)) return std::string(kCharacterElements.at(name));
     if (name == "lastRenderedPageBreak") {
       has_rendered_breaks_ = true;
@@ -516,6 +520,7 @@ class DocxTextExtractor {
   Document document_;
   pugi::xpath_node_set sections_;
   size_t section_index_ = 0;
+  std::map<pugi::xml_node, size_t> skipped_column_counts_;
   std::map<std::string, std::map<std::string, pugi::xml_node>> notes_by_kind_;
   std::map<std::string, int> note_counts_;
   std::vector<Note> notes_;

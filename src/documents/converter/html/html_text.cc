@@ -49,11 +49,16 @@ std::string ResolveBoxEdges(std::string_view text) {
   return result;
 }
 
-// Collapses the white space between `text` and `suffix`, unless `style` preserves it.
+// Collapses the white space between `text` and `suffix`, unless `style` preserves it. A bullet
+// keeps its indentation.
 void AppendText(std::string& text, std::string_view suffix, const HtmlStyle& style) {
   if (!style.is_preformatted && (text.ends_with('\n') || text.ends_with(' '))) {
-    suffix.remove_prefix(
-        std::min(suffix.size(), suffix.find_first_not_of(text.ends_with('\n') ? " \n" : " ")));
+    const size_t begin =
+        std::min(suffix.size(), suffix.find_first_not_of(text.ends_with('\n') ? " \n" : " "));
+    const size_t line_break = suffix.substr(0, begin).rfind('\n');
+    const bool is_bullet_line =
+        line_break != std::string_view::npos && suffix.substr(begin).starts_with("• ");
+    suffix.remove_prefix(is_bullet_line ? line_break + 1 : begin);
   }
   text += suffix;
 }
@@ -68,6 +73,11 @@ std::string IndentBullets(std::string_view text) {
     if (text.substr(offset).starts_with("• ")) result += "  ";
   }
   return result;
+}
+
+bool IsList(const GumboNode* node) {
+  return IsElement(node) &&
+         (node->v.element.tag == GUMBO_TAG_UL || node->v.element.tag == GUMBO_TAG_OL);
 }
 
 // A contract indents its clauses with blockquote too, but without these attributes.
@@ -349,6 +359,8 @@ class HtmlTextExtractor {
     }
     std::string text = ExtractContent(element, style);
     if (IsQuotedMail(element)) text = FormatQuotedLines(text);
+    // Editors also put a nested list between the items of its parent.
+    if (IsList(&element) && IsList(element.parent)) text = IndentBullets(text);
     if (!TrimWhiteSpace(marker).empty())
       text = marker + " " + IndentBullets(text.erase(0, text.find_first_not_of(" \n")));
     return FormatBox(std::move(text), style, parent, previous_font_pixels);

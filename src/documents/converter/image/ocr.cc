@@ -280,7 +280,9 @@ Result<RegionRecognizer> CreateRegionRecognizer(Image image) {
   const std::shared_ptr<Pix> page = std::move(image);
   const int resolution = std::max(pixGetXRes(page.get()), 1);
   const auto page_without_rules = std::make_shared<Image>();
-  return [engine, page, page_without_rules, resolution](const ImageRegion& region) -> RegionText {
+  const bool has_only_english = ListLanguages() == "eng";
+  return [=](const ImageRegion& region) -> RegionText {
+    if (region.has_non_latin_text && has_only_english) return {};
     if (region.erases_rules && !*page_without_rules) {
       page_without_rules->reset(pixCopy(nullptr, page.get()));
       if (!*page_without_rules) throw std::bad_alloc();

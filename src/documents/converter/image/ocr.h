@@ -55,6 +55,7 @@ struct ImageRegion {
   Rectangle box;           // In points.
   int quadrant_count = 0;  // The clockwise rotation that makes its text upright.
   bool erases_rules = false;
+  bool has_non_latin_text = false;  // It is not recognized if English is the only language.
 };
 struct RegionText {
   std::string text;

@@ -96,11 +96,78 @@ bool HasAmbiguousLabel(std::span<const TextRow> rows, const Rectangle& first_col
   return false;
 }
 
+// Returns the number of the first `rows` that are two headings and then only amounts, as under
+// "Debit" and "Credit", if several rows have just one. Otherwise returns 0.
+size_t CountAmountTableRows(std::span<const TextRow> rows) {
+  constexpr double kMaxPitchEm = 2.5;
+  constexpr size_t kMaxHeadingWordCount = 4;
+  const auto headings = SplitCells(rows[0]);
+  if (headings.size() != 2 || std::ranges::any_of(headings, [](std::span<const Word> heading) {
+        return heading.size() > kMaxHeadingWordCount || IsValue(heading) ||
+               IsListLabel(heading[0].text);
+      }))
+    return 0;
+  size_t row_count = 1, single_count = 0;
+  for (; row_count < rows.size() && !rows[row_count][0].is_table; ++row_count) {
+    const TextRow& row = rows[row_count];
+    const auto cells = SplitCells(row);
+    if (cells.size() > 2 || !std::ranges::all_of(cells, IsValue) || !ParseAmountUnit(row) ||
+        row[0].box.bottom - rows[row_count - 1][0].box.bottom > kMaxPitchEm * row[0].font_size)
+      break;
+    single_count += cells.size() == 1;
+  }
+  return single_count > 1 ? row_count : 0;
+}
+
+// Returns whether the gaps of `row` are single spaces, stretched equally because the first word of
+// `next_row` did not fit.
+bool IsStretched(const TextRow& row, const TextRow& next_row) {
+  constexpr double kMaxLinePitchEm = 1.7, kMaxSpaceEm = 0.65, kMaxGapDifference = 0.5;
+  const double font_size = row.back().font_size;
+  const auto words = SplitRow(row, kMinSpaceEm);
+  if (words.size() < 2 || next_row[0].box.bottom - row[0].box.bottom > kMaxLinePitchEm * font_size)
+    return false;
+  // A tab can follow the label of a clause.
+  const size_t first_index = words.size() > 2 && IsListLabel(row[0].text) ? 2 : 1;
+  const auto get_gap = [&](size_t index) {
+    return words[index][0].box.left - words[index - 1].back().box.right;
+  };
+  double stretch = 0;
+  for (size_t index = first_index; index < words.size(); ++index) {
+    const Word& previous = words[index - 1].back();
+    if (previous.typed_space_width == 0 || previous.typed_space_width > kMaxSpaceEm * font_size ||
+        AreInDifferentCells(previous, words[index][0]) ||
+        std::abs(get_gap(index) - get_gap(first_index)) > kMaxGapDifference)
+      return false;
+    stretch += get_gap(index) - previous.typed_space_width;
+  }
+  return stretch <= GetBounds(SplitRow(next_row, kMinSpaceEm)[0]).GetWidth() + font_size;
+}
+
 }  // namespace
+
+bool IsJustifiedLine(std::span<const TextRow> rows, size_t index) {
+  constexpr size_t kMaxProseDistance = 12, kMinProseWordCount = 3;
+  if (index + 1 >= rows.size() || !IsStretched(rows[index], rows[index + 1])) return false;
+  // A table's row with a long label has little stretch too, but its next row has more.
+  if (index + 2 < rows.size() && SplitRow(rows[index + 1], kMinCellGapEm).size() > 1 &&
+      !IsStretched(rows[index + 1], rows[index + 2]))
+    return false;
+  const TextRow& row = rows[index];
+  const size_t begin = index - std::min(index, kMaxProseDistance);
+  const size_t end = std::min(rows.size(), index + kMaxProseDistance + 1);
+  return std::ranges::any_of(rows.subspan(begin, end - begin), [&](const TextRow& other) {
+    return other.size() >= kMinProseWordCount && SplitRow(other, kMinCellGapEm).size() == 1 &&
+           IsNear(other.back().box.right, row.back().box.right) &&
+           IsNear(other[0].box.left, rows[index + 1][0].box.left) &&
+           row[0].box.left < other[0].box.left + kAlignmentTolerance;
+  });
+}
 
 AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
                                 std::vector<Rectangle> continued_columns) {
   std::vector<Segment> segments;
+  const size_t amount_row_count = CountAmountTableRows(rows);
   size_t row_count = 0;
   for (size_t index = 0; index < rows.size() && !rows[index][0].is_table; ++index) {
     const Word& first_word = rows[index][0];
@@ -125,7 +192,8 @@ AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
         (first_word.box.left > segments[0].box.right ||
          first_word.draw_index < rows[index - 1].back().draw_index ||
          (!is_clause && std::islower(static_cast<unsigned char>(first_word.text[0]))));
-    if ((parts.size() > 1 && !is_clause) || extends_table) row_count = index + 1;
+    if ((parts.size() > 1 && !is_clause) || extends_table || index < amount_row_count)
+      row_count = index + 1;
   }
   std::erase_if(segments, [&](const Segment& segment) { return segment.row_index >= row_count; });
   std::vector<CellRow> lines(row_count);
@@ -135,7 +203,9 @@ AlignedTable FormatAlignedTable(std::span<const TextRow> rows,
     // A table's first row can end a page.
     const bool is_lone_row = row_count == 1 && SplitRow(rows[0], 3).size() >= 3 &&
                              segments[0].words.back().typed_space_width < rows[0][0].font_size;
-    if (!is_lone_row && (row_count < 2 || !AreSegmentsAligned(segments))) return {};
+    if (!is_lone_row &&
+        (row_count < 2 || (row_count != amount_row_count && !AreSegmentsAligned(segments))))
+      return {};
     continued_columns.clear();
   }
   ColumnLayout layout = AssignColumns(JoinWrappedRows(lines), std::move(continued_columns));

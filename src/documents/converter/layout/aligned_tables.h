@@ -16,6 +16,10 @@ struct AlignedTable {
   bool has_ambiguous_label = false;    // A scan's line without a label can belong to the next one.
 };
 
+// Returns whether the gaps of `rows[index]` are equal spaces that stretch it to both edges of
+// the prose around it.
+bool IsJustifiedLine(std::span<const TextRow> rows, size_t index);
+
 // Formats the table at the start of `rows`, whose columns only white space separates. If it
 // continues a table of the previous page or column, `continued_columns` has the columns of that.
 AlignedTable FormatAlignedTable(std::span<const TextRow> rows,

@@ -60,6 +60,8 @@ struct Word {
   bool is_underlined = false;  // Set only for text with a hue.
   TextColor color = TextColor::kPlain;
   bool is_table = false;
+  bool has_logical_bracket = false;          // See PdfGlyph::is_logical_bracket.
+  bool is_in_right_to_left_phrase = false;   // See MarkRightToLeftPhrases.
   std::string annotation;                    // Follows the word in the text.
   std::optional<double> base_word_baseline;  // Of the word that a superscript or subscript follows.
 

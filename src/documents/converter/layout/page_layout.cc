@@ -419,7 +419,10 @@ std::vector<TextLine> OrderLines(std::vector<Word> words,
     }
     if (block_lines.empty()) {
       const AlignedTable table =
-          FormatAlignedTable(block, begin == 0 ? open_table_columns : std::vector<Rectangle>());
+          IsJustifiedLine(rows, begin)
+              ? AlignedTable()
+              : FormatAlignedTable(block,
+                                   begin == 0 ? open_table_columns : std::vector<Rectangle>());
       const bool is_footnote = rows[begin][0].text.starts_with('[');
       if (!is_footnote) open_table_columns = table.columns;
       block_lines = {table.row_count > 0 ? TextLine{table.text} : FormatLine(rows[begin], bounds)};

@@ -65,7 +65,7 @@ TextLine FormatLine(const TextRow& row, const Rectangle& column) {
   const Word& largest = GetLargestWord(row);
   TextLine line{FormatWords(row), true, largest.box.bottom, largest.font_size};
   const auto words = SplitRow(row, kMinSpaceEm);
-  const bool is_right_to_left = IsRightToLeft(line.text);
+  const bool is_right_to_left = IsLineRightToLeft(row);
   line.first_word_width = GetBounds(is_right_to_left ? words.back() : words.front()).GetWidth();
   line.unused_width =
       is_right_to_left ? row[0].box.left - column.left : column.right - row.back().box.right;

@@ -49,9 +49,10 @@ int GetScriptLevel(std::span<const Word> row, size_t index) {
 
 bool HasSpaceBetween(const Word& left, const Word& right) {
   const bool is_overlaid =
-      std::abs(right.draw_index - left.draw_index) > 1 &&
-      !std::string_view(".,;:)%").contains(right.text[0]) && IsAscii(right.text) &&
-      !std::string_view("$(").contains(left.text.back()) && left.text.size() > 1;
+      std::abs(right.draw_index - left.draw_index) > 1 && !left.has_logical_bracket &&
+      !right.has_logical_bracket && !std::string_view(".,;:)%").contains(right.text[0]) &&
+      IsAscii(right.text) && !std::string_view("$(").contains(left.text.back()) &&
+      left.text.size() > 1;
   return left.has_space_after || is_overlaid ||
          right.box.left - left.box.right >= kMinSpaceEm * std::max(left.font_size, right.font_size);
 }
@@ -77,20 +78,19 @@ struct Fragment {
 };
 
 // Inverts the Unicode bidirectional algorithm.
-std::vector<Fragment> RestoreLogicalOrder(const std::vector<Fragment>& fragments) {
+std::vector<Fragment> RestoreLogicalOrder(const std::vector<Fragment>& fragments,
+                                          std::span<const Word> words) {
   icu::UnicodeString visual;
   std::vector<size_t> word_indexes;
-  std::string text;
   for (const Fragment& fragment : fragments) {
     visual += icu::UnicodeString::fromUTF8(fragment.text);
     word_indexes.resize(visual.length(), fragment.word_index);
-    text += fragment.text;
   }
   UErrorCode status = U_ZERO_ERROR;
   const icu::LocalUBiDiPointer bidi(ubidi_open());
   ubidi_setReorderingMode(bidi.getAlias(), UBIDI_REORDER_INVERSE_LIKE_DIRECT);
-  ubidi_setPara(bidi.getAlias(), visual.getBuffer(), visual.length(), IsRightToLeft(text), nullptr,
-                &status);
+  ubidi_setPara(bidi.getAlias(), visual.getBuffer(), visual.length(), IsLineRightToLeft(words),
+                nullptr, &status);
   std::vector<int32_t> order(visual.length());
   ubidi_getVisualMap(bidi.getAlias(), order.data(), &status);
   std::vector<Fragment> result;
@@ -100,7 +100,9 @@ std::vector<Fragment> RestoreLogicalOrder(const std::vector<Fragment>& fragments
       result.push_back({{}, word_indexes[index]});
     }
     const UChar32 code = visual.char32At(index);
-    const bool is_mirrored = ubidi_getLevelAt(bidi.getAlias(), index) % 2 == 1;
+    const bool is_logical =
+        word_indexes[index] < words.size() && words[word_indexes[index]].has_logical_bracket;
+    const bool is_mirrored = !is_logical && ubidi_getLevelAt(bidi.getAlias(), index) % 2 == 1;
     icu::UnicodeString(is_mirrored ? u_charMirror(code) : code).toUTF8String(result.back().text);
   }
   return result;
@@ -233,7 +235,7 @@ std::string FormatWords(std::span<const Word> words) {
     fragments.push_back({words[index].text, index});
   }
   if (std::ranges::any_of(words, IsRightToLeft, &Word::text))
-    fragments = RestoreLogicalOrder(fragments);
+    fragments = RestoreLogicalOrder(fragments, words);
   std::string line;
   std::vector<size_t> written_byte_counts(words.size());
   for (auto& [text, index] : fragments) {
@@ -252,15 +254,30 @@ std::string FormatWords(std::span<const Word> words) {
   return ExpandPresentationForms(JoinLines(line));
 }
 
-bool IsRightToLeft(std::string_view text) {
-  if (IsAscii(text)) return false;
+int ComputeDirectionBalance(std::string_view text) {
   int balance = 0;
   for (const char32_t code : ConvertToUtf32(text)) {
     const UCharDirection direction = u_charDirection(static_cast<UChar32>(code));
     balance += direction == U_RIGHT_TO_LEFT || direction == U_RIGHT_TO_LEFT_ARABIC;
     balance -= direction == U_LEFT_TO_RIGHT;
   }
-  return balance > 0;
+  return balance;
+}
+
+bool IsRightToLeft(std::string_view text) {
+  return !IsAscii(text) && ComputeDirectionBalance(text) > 0;
+}
+
+bool IsLineRightToLeft(std::span<const Word> words) {
+  if (std::ranges::none_of(words, IsRightToLeft, &Word::text)) return false;
+  int balance = 0;
+  bool has_left_to_right_phrase = false;
+  for (const Word& word : words) {
+    const int word_balance = ComputeDirectionBalance(word.text);
+    balance += word_balance;
+    has_left_to_right_phrase |= word_balance < 0 && !word.is_in_right_to_left_phrase;
+  }
+  return balance > 0 || !has_left_to_right_phrase;
 }
 
 bool IsListLabel(const std::string& text) {

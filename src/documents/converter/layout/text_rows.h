@@ -28,8 +28,14 @@ const Word& GetLargestWord(std::span<const Word> words);
 // Returns the text of part of a row in logical order, with the marks of markup.h.
 std::string FormatWords(std::span<const Word> words);
 
+// Returns the number of right-to-left letters in `text`, less that of left-to-right letters.
+int ComputeDirectionBalance(std::string_view text);
+
 // Returns whether most letters of `text` are written from right to left.
 bool IsRightToLeft(std::string_view text);
+
+// Returns whether the base direction of `words`, a part of a row, is right to left.
+bool IsLineRightToLeft(std::span<const Word> words);
 
 // Returns whether `text` is a clause number or a bullet, such as "12.3", "(iv)" or a check box.
 bool IsListLabel(const std::string& text);

@@ -10,6 +10,7 @@
 #include "documents/converter/formats.h"
 #include "documents/converter/html/html_source.h"
 #include "documents/converter/mail/mail_source.h"
+#include "documents/converter/mail/quoted_lines.h"
 #include "documents/converter/markup.h"
 
 namespace seqsplit {
@@ -288,7 +289,7 @@ class MailTextExtractor {
       ++body_count_;
       break;
     }
-    document_.text += body.text + "\n";
+    document_.text += WrapQuotedLines(body.text) + "\n";
     for (const std::string& warning : body.warnings) AddWarning(document_, warning);
   }
 

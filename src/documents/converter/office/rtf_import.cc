@@ -180,6 +180,7 @@ class RtfRewriter {
     if (index >= ignorable_end_ && tokens_[index + 1].word == "*") ignorable_end_ = end;
     if (destination == "shpinst") ignorable_end_ = index;  // It can contain paragraphs.
     output_ += '{';
+    deletion_states_.push_back(deletion_states_.back());
     if (destination == "fldinst") {
       const std::string type = ReadFieldType(index);
       if (type == "EQ" || type.starts_with("AUTONUM")) pending_prefix_ = kOpaqueFieldPrefix;
@@ -242,12 +243,39 @@ class RtfRewriter {
   // The label precedes the paragraph's properties in the file, and must follow them as text.
   void FlushLabel() { output_ += std::exchange(pending_label_, {}); }
 
+  // Returns whether a control word ends the move at `index` before its group does.
+  bool HasMoveReset(size_t index) const {
+    for (; index < tokens_.size() && tokens_[index].source != "}"; ++index) {
+      const Token& token = tokens_[index];
+      if (token.word == "plain" || (token.word == "mvf" && token.parameter == 0)) return true;
+      if (token.group_end) index = token.group_end;
+    }
+    return false;
+  }
+
+  // LibreOffice ignores the source of a tracked move, and keeps only the last of a run's revisions.
+  // It ends a deletion only with its group. Returns whether the token at `index` is replaced or
+  // dropped.
+  bool RewriteRevision(size_t index) {
+    const Token& token = tokens_[index];
+    if (token.source == "}" && deletion_states_.size() > 1) deletion_states_.pop_back();
+    if (token.word == "plain") deletion_states_.back() = false;
+    if (token.word == "deleted") deletion_states_.back() = token.parameter != 0;
+    if (token.word == "mvf" && token.parameter != 0 && !deletion_states_.back() &&
+        !HasMoveReset(index)) {
+      output_ += "\\deleted ";
+      deletion_states_.back() = true;
+      return true;
+    }
+    return token.word == "revised" && deletion_states_.back();
+  }
+
   void WriteToken(size_t index) {
     static const std::set<std::string_view> kParagraphEnds = {"\n",  "\r",  "cell", "nestcell",
                                                               "par", "row", "sect"};
     static const std::set<std::string_view> kEncodingWords = {"levelfollow", "leveljc", "leveljcn"};
     const Token& token = tokens_[index];
-    if (kEncodingWords.contains(token.word)) return;
+    if (kEncodingWords.contains(token.word) || RewriteRevision(index)) return;
     // LibreOffice writes the label and list of a footnote's paragraph before the paragraph that
     // refers to the footnote, whose \pard then resets them.
     label_has_list_ |= token.word == "ls";
@@ -280,6 +308,7 @@ class RtfRewriter {
   size_t ignorable_end_ = 0;                 // The end index of the current "\*" group.
   bool label_has_list_ = false;              // "\ls" has followed `pending_label_`.
   bool is_paragraph_open_ = false;
+  std::vector<bool> deletion_states_ = {false};  // Whether each open group's text is deleted.
 };
 
 // Returns the value of the shape property whose name is `tokens[0]`: {\sn NAME}{\sv VALUE}.

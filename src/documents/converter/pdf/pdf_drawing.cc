@@ -4,11 +4,13 @@
 #include <GfxState.h>
 #include <OutputDev.h>
 #include <PDFDoc.h>
+#include <unicode/uchar.h>
 
 #include <cmath>
 #include <numbers>
 #include <utility>
 
+#include "documents/converter/layout/text_rows.h"
 #include "documents/converter/pdf/pdf_annotations.h"
 #include "documents/converter/pdf/pdf_paths.h"
 #include "documents/converter/pdf/pdf_strike_lines.h"
@@ -18,6 +20,22 @@
 
 namespace seqsplit {
 namespace {
+
+// LibreOffice maps a mirrored glyph to the typed character, mostly without an ActualText. A page
+// without right-to-left text has no mirrored glyph.
+void MarkLogicalBrackets(PDFDoc& pdf, std::span<PdfGlyph> glyphs) {
+  const bool has_right_to_left_text = std::ranges::any_of(glyphs, [](const PdfGlyph& glyph) {
+    return glyph.text[0] >= 0x80 && IsRightToLeft(ConvertToUtf8(glyph.text));
+  });
+  const std::string producer =
+      has_right_to_left_text ? DecodePdfString(pdf.getDocInfoProducer().get()) : "";
+  const bool is_from_libreoffice = producer.starts_with("LibreOffice");
+  for (PdfGlyph& glyph : glyphs) {
+    glyph.is_logical_bracket = is_from_libreoffice
+                                   ? std::ranges::any_of(glyph.text, u_isMirrored)
+                                   : glyph.is_logical_bracket && has_right_to_left_text;
+  }
+}
 
 Rectangle GetClipBounds(const GfxState* state) {
   Rectangle bounds;
@@ -205,6 +223,7 @@ PdfDrawing ReadPdfDrawing(PDFDoc& pdf, int page_number) {
                   /*useMediaBox=*/false, /*crop=*/true, /*printing=*/false, nullptr, nullptr,
                   begin_annotation, &recorder);
   PdfDrawing drawing = recorder.TakeDrawing(pdf, page_number);
+  MarkLogicalBrackets(pdf, drawing.glyphs);
   AssignTableCells(pdf, page_number, drawing);
   ApplyPdfAnnotations(*pdf.getPage(page_number), drawing);
   return drawing;

@@ -29,6 +29,9 @@ struct PdfGlyph {
   int table_cell_id = 0;       // 0 unless the file's tags assign it to a table cell.
   bool is_annotation = false;  // It is drawn by a form field or another annotation.
   bool is_in_ocr_layer = false;
+  // `text` is a character that right-to-left text mirrors, such as "(" or "<", as the author typed
+  // it. Otherwise `text` has the displayed shape.
+  bool is_logical_bracket = false;
 
   // Returns the point above the middle of the baseline, at `height_em` times the font size.
   Rectangle GetCenter(double height_em = kCapitalHeightEm / 2) const;
@@ -80,6 +83,7 @@ struct PdfDrawing {
   bool has_paint_after_image = false;  // A path or an annotation can cover a part of a scan.
   bool has_unread_icon = false;        // A small path in a line of text is not read as a character.
   bool has_ambiguous_line = false;     // A line crosses glyphs that are not marked as deleted.
+  bool has_circled_text = false;
   // Many words of the OCR layer are on blank paper: they were erased, or it is misaligned.
   bool has_many_blank_words = false;
   bool has_ocr_layer =

@@ -223,6 +223,7 @@ void GlyphRecorder::EndActualText() {
   std::ranges::replace_if(
       first.glyph.text, [](char32_t code) { return code < ' ' || code == U'\u00A0'; }, ' ');
   if (first.glyph.text.find_first_not_of(' ') == std::u32string::npos) first.glyph.text = U" ";
+  first.glyph.is_logical_bracket = std::ranges::any_of(first.glyph.text, u_isMirrored);
   first.probe_end = probes_.size();
   first.is_unmapped = false;
   glyphs_.resize(actual_text_begin_ + 1);

@@ -22,6 +22,8 @@ namespace {
 constexpr std::array kCropMarginsEm = {std::pair(0.2, 0.0), std::pair(0.3, 0.25),
                                        std::pair(1.5, 0.05), std::pair(3.0, 0.5)};
 
+constexpr size_t kMinComparedLetterCount = 3;
+
 // Returns the ASCII letters and digits of `text`, with one code for those that OCR confuses. The
 // language of another letter may not be installed.
 std::string NormalizeCharacters(std::u32string_view text) {
@@ -41,9 +43,10 @@ bool IsNonLatinLetter(const PdfGlyph& glyph) {
 }
 
 // Returns the smallest edit distance between `pattern` and a substring of `text`.
-size_t ComputeSubstringDistance(std::string_view pattern, std::string_view text) {
+template <typename Text>
+size_t ComputeSubstringDistance(const Text& pattern, const Text& text) {
   std::vector<size_t> distances(text.size() + 1);
-  for (const char code : pattern) {
+  for (const auto code : pattern) {
     size_t diagonal = distances[0]++;
     for (size_t index = 1; index <= text.size(); ++index) {
       const size_t substitution = diagonal + (code != text[index - 1]);
@@ -92,61 +95,56 @@ std::u32string FoldLetters(std::u32string text) {
   return text;
 }
 
+// Returns the letters that two crops of `word` confidently show in place of its `letters`, or none.
+std::u32string RecognizeOtherLetters(std::span<const PdfGlyph> word, const std::u32string& letters,
+                                     const RegionRecognizer& recognize_region) {
+  std::u32string previous_reading;
+  for (const auto& [side_margin_em, line_margin_em] : std::span(kCropMarginsEm).first(2)) {
+    ImageRegion region = GetWordRegion(word, side_margin_em, line_margin_em);
+    region.has_non_latin_text = IsNonLatinLetter(word[0]);
+    const RegionText result = recognize_region(region);
+    const std::u32string reading = FoldLetters(ConvertToUtf32(result.text));
+    if (!result.is_confident || reading.size() < kMinComparedLetterCount ||
+        reading.contains(letters) || letters.contains(reading) ||
+        (!previous_reading.empty() && reading != previous_reading))
+      return {};
+    previous_reading = reading;
+  }
+  return previous_reading;
+}
+
 // Returns whether the scan clearly shows another word in place of `word`, which has no digit. A
 // similar reading can be an error of either OCR, unless both are English words.
 bool IsWordRetyped(std::span<const PdfGlyph> word, size_t max_distance,
                    const RegionRecognizer& recognize_region) {
-  constexpr size_t kMinLetterCount = 3;
   const std::u32string letters = FoldLetters(GetWordText(word));
-  std::u32string previous_reading;
-  for (const auto& [side_margin_em, line_margin_em] : std::span(kCropMarginsEm).first(2)) {
-    const RegionText result = recognize_region(GetWordRegion(word, side_margin_em, line_margin_em));
-    const std::u32string reading = FoldLetters(ConvertToUtf32(result.text));
-    if (!result.is_confident || reading.size() < kMinLetterCount || reading.contains(letters) ||
-        letters.contains(reading) || (!previous_reading.empty() && reading != previous_reading))
-      return false;
-    previous_reading = reading;
-  }
-  return (IsInDictionary(letters) && IsInDictionary(previous_reading)) ||
-         ComputeSubstringDistance(NormalizeCharacters(letters),
-                                  NormalizeCharacters(previous_reading)) > max_distance;
+  const std::u32string reading = RecognizeOtherLetters(word, letters, recognize_region);
+  return !reading.empty() &&
+         ((IsInDictionary(letters) && IsInDictionary(reading)) ||
+          ComputeSubstringDistance(NormalizeCharacters(letters), NormalizeCharacters(reading)) >
+              max_distance);
 }
 
-// Returns whether the scan shows `word`.
-bool IsWordLegible(std::span<const PdfGlyph> word, WordAppearance appearance,
-                   const RegionRecognizer& recognize_region) {
-  if (appearance == WordAppearance::kBlurred) return false;
-  const bool is_printed = appearance == WordAppearance::kPrinted;
-  const std::u32string text = GetWordText(word);
-  const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
-  const std::string expected = NormalizeCharacters(text);
-  const size_t non_ascii_count = std::ranges::count_if(text, u_isalnum) - expected.size();
-  // Any tolerance in a number would disclose a blurred digit.
-  const size_t max_distance =
-      has_digit ? 0 : std::min<size_t>(expected.size() / 3, 2) + non_ascii_count;
-  if (expected.size() <= max_distance) return appearance != WordAppearance::kPatterned;
-  if (is_printed && !has_digit) return !IsWordRetyped(word, max_distance, recognize_region);
-  size_t min_distance = expected.size();
-  int confident_mismatch_count = 0;
-  // A rule can prevent recognition, but erasing a skewed one also erases parts of letters.
-  for (const bool erases_rules : {false, true}) {
-    for (const auto& [side_margin_em, line_margin_em] : kCropMarginsEm) {
-      // A wide crop can match a part of an adjacent word.
-      if (side_margin_em > 1 && appearance == WordAppearance::kPatterned) continue;
-      ImageRegion region = GetWordRegion(word, side_margin_em, line_margin_em);
-      region.erases_rules = erases_rules;
-      const RegionText result = recognize_region(region);
-      const std::string actual = NormalizeCharacters(ConvertToUtf32(result.text));
-      min_distance = std::min(min_distance, ComputeSubstringDistance(expected, actual));
-      if (min_distance <= max_distance) return true;
-      // With a wider margin, the confidence includes adjacent words.
-      confident_mismatch_count += result.is_confident && !actual.empty() && side_margin_em < 1;
-    }
-  }
-  // Tesseract misreads some digits of a poor scan, but is confident about an edited number.
-  constexpr int kMaxConfidentMismatchCount = 2;
-  return is_printed && confident_mismatch_count <= kMaxConfidentMismatchCount &&
-         min_distance <= std::max<size_t>(expected.size() / 2, 2);
+// Returns whether the scan clearly shows another word of the same alphabet in place of `word`, if
+// that is the Russian, Greek or Hebrew one. It needs an OCR language with that alphabet.
+bool IsNonLatinWordRetyped(std::span<const PdfGlyph> word,
+                           const RegionRecognizer& recognize_region) {
+  // Tesseract confidently misreads a letter that its language lacks, as Russian does those of
+  // Kazakh. Most other scripts connect their letters or have no spaces, so a crop can cut a word.
+  constexpr std::array<std::u32string_view, 3> kAlphabets = {
+      U"абвгдеёжзийклмнопрстуфхцчшщъыьэюя", U"αάβγδεέζηήθιίϊΐκλμνξοόπρσςτυύϋΰφχψωώ",
+      U"אבגדהוזחטיכךלמםנןסעפףצץקרשת"};
+  std::u32string letters = FoldLetters(GetWordText(word));
+  const auto* alphabet = std::ranges::find_if(kAlphabets, [&](std::u32string_view candidate) {
+    return letters.find_first_not_of(candidate) == std::u32string::npos;
+  });
+  if (letters.size() < kMinComparedLetterCount || alphabet == kAlphabets.end()) return false;
+  const std::u32string reading = RecognizeOtherLetters(word, letters, recognize_region);
+  if (reading.empty() || reading.find_first_not_of(*alphabet) != std::u32string::npos) return false;
+  // A layer can have Hebrew in visual order.
+  const size_t distance = ComputeSubstringDistance(letters, reading);
+  std::ranges::reverse(letters);
+  return 2 * std::min(distance, ComputeSubstringDistance(letters, reading)) > letters.size();
 }
 
 std::vector<std::span<const PdfGlyph>> SplitWords(std::span<const PdfGlyph> glyphs) {
@@ -228,6 +226,47 @@ double EstimateSkew(std::span<const PdfGlyph> glyphs) {
 }
 
 }  // namespace
+
+bool IsWordLegible(std::span<const PdfGlyph> word, WordAppearance appearance,
+                   const RegionRecognizer& recognize_region) {
+  if (appearance == WordAppearance::kBlurred) return false;
+  const bool is_printed = appearance == WordAppearance::kPrinted;
+  const std::u32string text = GetWordText(word);
+  const bool has_digit = text.find_first_of(U"0123456789") != std::u32string::npos;
+  const std::string expected = NormalizeCharacters(text);
+  const size_t non_ascii_count = std::ranges::count_if(text, u_isalnum) - expected.size();
+  // Any tolerance in a number would disclose a blurred digit.
+  // OCR can find most letters under a scribble, and two of three letters by chance.
+  const bool needs_all_letters =
+      appearance == WordAppearance::kPatterned || (!is_printed && expected.size() <= 3);
+  const size_t tolerance = needs_all_letters ? 0 : std::min<size_t>(expected.size() / 3, 2);
+  const size_t max_distance = has_digit ? 0 : tolerance + non_ascii_count;
+  if (expected.size() <= max_distance)
+    return appearance != WordAppearance::kPatterned &&
+           !IsNonLatinWordRetyped(word, recognize_region);
+  if (is_printed && !has_digit) return !IsWordRetyped(word, max_distance, recognize_region);
+  size_t min_distance = expected.size();
+  int confident_mismatch_count = 0;
+  // A rule can prevent recognition, but erasing a skewed one also erases parts of letters.
+  for (const bool erases_rules : {false, true}) {
+    for (const auto& [side_margin_em, line_margin_em] : kCropMarginsEm) {
+      // A wide crop can match a part of an adjacent word.
+      if (side_margin_em > 1 && appearance == WordAppearance::kPatterned) continue;
+      ImageRegion region = GetWordRegion(word, side_margin_em, line_margin_em);
+      region.erases_rules = erases_rules;
+      const RegionText result = recognize_region(region);
+      const std::string actual = NormalizeCharacters(ConvertToUtf32(result.text));
+      min_distance = std::min(min_distance, ComputeSubstringDistance(expected, actual));
+      if (min_distance <= max_distance) return true;
+      // With a wider margin, the confidence includes adjacent words.
+      confident_mismatch_count += result.is_confident && !actual.empty() && side_margin_em < 1;
+    }
+  }
+  // Tesseract misreads some digits of a poor scan, but is confident about an edited number.
+  constexpr int kMaxConfidentMismatchCount = 2;
+  return is_printed && confident_mismatch_count <= kMaxConfidentMismatchCount &&
+         min_distance <= std::max<size_t>(expected.size() / 2, 2);
+}
 
 void DeskewOcrLayer(PdfDrawing& drawing) {
   constexpr double kMinSkewDegrees = 0.1, kMaxSkewDegrees = 10;

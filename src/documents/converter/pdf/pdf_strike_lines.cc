@@ -4,7 +4,9 @@
 
 #include <cctype>
 #include <cmath>
+#include <complex>
 #include <map>
+#include <numbers>
 
 namespace seqsplit {
 namespace {
@@ -262,17 +264,60 @@ bool CrossesGlyphs(const GlyphIndex& index, const PdfLine& line, const PageRende
   return glyphs.size() >= kMinCurveCrossingCount;
 }
 
+// Returns whether `box` encloses a few letters or digits of one line, and other text is near it.
+// An "X" is the mark of a radio button.
+bool EnclosesOption(const GlyphIndex& index, const Rectangle& box) {
+  constexpr double kMaxHeightEm = 3.5, kMaxWidthEm = 20, kMaxNeighborDistanceEm = 6;
+  if (box.GetHeight() > kMaxHeightEm * index.max_font_size) return false;
+  const std::vector<PdfGlyph*> glyphs = index.FindGlyphs(box, 0);
+  const auto is_option_text = [&](const PdfGlyph* glyph) {
+    return u_isalnum(static_cast<UChar32>(glyph->text[0])) && glyph->text != U"x" &&
+           glyph->text != U"X" && box.GetHeight() < kMaxHeightEm * glyph->font_size &&
+           box.GetWidth() < kMaxWidthEm * glyph->font_size;
+  };
+  return std::ranges::any_of(glyphs, is_option_text) &&
+         index.FindGlyphs(box, kMaxNeighborDistanceEm).size() > glyphs.size();
+}
+
+// Returns whether the curve of `points` is a loop around an option. A rounded frame leaves the
+// ellipse of its bounding box at the corners.
+bool CirclesOption(const GlyphIndex& index, std::span<const Rectangle> points) {
+  constexpr double kMinRadius = 0.6, kMaxRadius = 1.2, kMinTurnCount = 0.8;
+  Rectangle box = points[0];
+  for (const Rectangle& point : points) box = box.GetUnion(point);
+  if (box.GetArea() <= 0) return false;
+  double angle_sum = 0;
+  std::complex<double> previous;
+  for (const Rectangle& point : points) {
+    const std::complex offset(2 * (point.left - box.GetCenterX()) / box.GetWidth(),
+                              2 * (point.top - box.GetCenterY()) / box.GetHeight());
+    if (std::abs(offset) < kMinRadius || std::abs(offset) > kMaxRadius) return false;
+    if (&point != points.data()) angle_sum += std::arg(offset / previous);
+    previous = offset;
+  }
+  return std::abs(angle_sum) >= kMinTurnCount * 2 * std::numbers::pi && EnclosesOption(index, box);
+}
+
 }  // namespace
 
 void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
                       const PageRendering& rendering) {
-  if (lines.empty()) return;
+  if (lines.empty() && drawing.small_paths.empty()) return;
   GlyphIndex index;
   for (PdfGlyph& glyph : drawing.glyphs) {
     if (glyph.text == U" ") continue;
     index.glyphs_by_y.emplace(glyph.GetCenter().top, &glyph);
     index.max_font_size = std::max(index.max_font_size, glyph.font_size);
   }
+  drawing.has_circled_text =
+      std::ranges::any_of(drawing.small_paths,
+                          [&](const PdfSmallPath& path) {
+                            return path.shape == PdfSmallPath::Shape::kRound && !path.is_filled &&
+                                   EnclosesOption(index, path.box);
+                          }) ||
+      std::ranges::any_of(lines, [&](const PdfLine& line) {
+        return !line.curve_points.empty() && CirclesOption(index, line.curve_points);
+      });
   std::vector<size_t> diagonal_indexes;
   for (size_t line_index = 0; line_index < lines.size(); ++line_index) {
     if (!lines[line_index].curve_points.empty()) {

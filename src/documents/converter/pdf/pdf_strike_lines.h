@@ -22,7 +22,8 @@ struct PdfLine {
   std::vector<Rectangle> curve_points;  // Of any other curve, which deletes nothing.
 };
 
-// Sets `is_deleted` of the glyphs of `drawing` that `lines` delete, and `has_ambiguous_line`.
+// Sets `is_deleted` of the glyphs of `drawing` that `lines` delete, `has_ambiguous_line` and
+// `has_circled_text`.
 void MarkStruckGlyphs(PdfDrawing& drawing, std::span<const PdfLine> lines,
                       const PageRendering& rendering);
 

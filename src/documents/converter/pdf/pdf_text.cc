@@ -386,6 +386,8 @@ Result<Document> ExtractPdfText(std::string_view bytes) {
     if (drawing.has_hidden_text) add_warning(kHiddenTextWarning);
     if (drawing.has_ambiguous_line)
       add_warning("A line crosses text that is read as current, on these pages");
+    if (drawing.has_circled_text)
+      add_warning("A circle around text, which may select an option, is not read, on these pages");
     if (drawing.has_ocr_layer)
       add_warning(
           "These pages are scans with the text of an earlier OCR, which can misread numbers");

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "documents/converter/layout/drop_caps.h"
+#include "documents/converter/layout/line_direction.h"
 #include "documents/converter/layout/narrow_cells.h"
 #include "documents/converter/layout/paragraphs.h"
 #include "documents/converter/layout/text_rows.h"
@@ -45,6 +46,7 @@ Word ConvertGlyph(const PdfGlyph& glyph, int angle_degrees) {
           .table_cell_id = glyph.table_cell_id,
           .is_deleted = glyph.is_deleted,
           .color = glyph.color,
+          .has_logical_bracket = glyph.is_logical_bracket,
           .annotation = glyph.annotation};
 }
 
@@ -178,6 +180,7 @@ std::vector<Word> JoinGlyphs(std::vector<Word> glyphs) {
       words.back().box.right = glyph.box.right;
       words.back().color = std::max(words.back().color, glyph.color);
       words.back().is_underlined |= glyph.is_underlined;
+      words.back().has_logical_bracket |= glyph.has_logical_bracket;
     } else {
       if (!words.empty() && IsScript(words.back(), glyph)) {
         glyph.base_word_baseline = words.back().GetLineBaseline();
@@ -397,6 +400,7 @@ std::vector<PageContent> BuildPdfWords(const PdfDrawing& drawing) {
     RaiseDropCaps(content);
     MarkNarrowCells(content.words, has_long_text_objects);
     JoinSpacedLetters(content, has_long_text_objects);
+    MarkRightToLeftPhrases(content);
     if (!content.words.empty()) directions.emplace_back(angle, std::move(content));
   }
   std::ranges::stable_sort(directions, std::greater(),

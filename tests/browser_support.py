@@ -6,6 +6,7 @@ import shutil
 from local_cluster import wait_until
 from selenium import webdriver
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.expected_conditions import alert_is_present
 
 # Adds fields to the page's requests, so that the random model's answer has a set length.
 FETCH_WRAPPER = """
@@ -75,6 +76,12 @@ class Page:
 
     def wait_for_text(self, selector, expected):
         wait_until(lambda: any(expected in text for text in self.get_texts(selector)))
+
+    def wait_for_dialog(self, expected):
+        """Returns the open dialog, whose text must contain `expected`."""
+        dialog = wait_until(lambda: alert_is_present()(self.browser))
+        assert expected in dialog.text
+        return dialog
 
     def sign_in(self, url, api_key):
         self.browser.get(url)

@@ -16,12 +16,18 @@ constexpr milliseconds kBatchInterval(100);
 // The remaining entries of a batch get no names, so a slow lookup cannot make the queue grow.
 constexpr milliseconds kNameResolutionTimeout(500);
 constexpr milliseconds kMaintenanceInterval(1000);
+// Normally, a batch is confirmed within kMaintenanceInterval.
+constexpr milliseconds kReserveDelay(2000);
 constexpr int kMaintenanceCountPerSave = 5;
 constexpr std::chrono::seconds kPackingRetryInterval(30);
 constexpr std::chrono::minutes kRepeatedReadPeriod(10);
 constexpr size_t kMaxRecentReadCount = 65'536;
 constexpr int64_t kMaxBatchAgeMs = std::chrono::hours(6) / milliseconds(1);
 constexpr int64_t kMinSegmentCountPerRetention = 64;
+
+std::string GetEncodedEntries(const WriteAuditCall& call) {
+  return call.writes.front().value.value_or("");
+}
 
 }  // namespace
 
@@ -32,11 +38,25 @@ AuditLog::AuditLog(ClusterService& service, NodeId node_id, std::string release,
       node_id_(std::move(node_id)),
       release_(std::move(release)),
       spool_(data_directory),
+      reserve_(data_directory),
       unconfirmed_batches_(BuildRecoveredBatches()),
       writer_thread_(std::bind_front(&AuditLog::WriteQueuedEntries, this)),
-      maintenance_thread_(std::bind_front(&AuditLog::RunMaintenance, this)) {}
+      maintenance_thread_(std::bind_front(&AuditLog::RunMaintenance, this)),
+      reserve_thread_(std::bind_front(&AuditLog::MaintainReserve, this)) {}
 
-AuditLog::~AuditLog() { client_.StopCalls(); }
+AuditLog::~AuditLog() {
+  client_.StopCalls();
+  for (std::jthread* thread : {&maintenance_thread_, &writer_thread_, &reserve_thread_})
+    *thread = {};
+  std::vector<std::string> batches;
+  for (UnconfirmedBatch& batch : unconfirmed_batches_) {
+    const bool has_event =
+        batch.event.valid() && batch.event.wait_for(milliseconds(0)) == std::future_status::ready;
+    if (!has_event || !client_.WaitForEvent(std::move(batch.event)))
+      batches.push_back(GetEncodedEntries(batch.call));
+  }
+  AppendToReserve(batches);
+}
 
 AuditEntry AuditLog::CreateEntry(std::string action) const {
   AuditEntry entry = CreateAuditEntry(std::move(action), node_id_);
@@ -96,6 +116,8 @@ Result<AuditPage> AuditLog::ReadPage(AuditQuery query) {
 
 std::deque<AuditLog::UnconfirmedBatch> AuditLog::BuildRecoveredBatches() {
   std::deque<UnconfirmedBatch> batches;
+  for (const std::vector<AuditEntry>& entries : reserve_.TakeRecoveredBatches())
+    batches.push_back({.call = {{BuildAuditBatch(entries)}}, .is_reserved = true});
   for (const auto& [path, entries] : spool_.RecoverFiles())
     batches.push_back({.call = {{BuildAuditBatch(entries)}}, .spool_path = path});
   return batches;
@@ -137,6 +159,33 @@ void AuditLog::WriteQueuedEntries(const std::stop_token& stop_token) {
     lock.unlock();
     unwritten_count_ -= entries.size();
     WaitForInterval(stop_token, kBatchInterval);
+  }
+}
+
+void AuditLog::MaintainReserve(const std::stop_token& stop_token) {
+  for (; !stop_token.stop_requested(); WaitForInterval(stop_token, kMaintenanceInterval)) {
+    std::ignore = reserve_.AllocateFile();
+    std::vector<std::string> batches;
+    std::unique_lock lock(mutex_);
+    const bool is_obsolete =
+        std::ranges::none_of(unconfirmed_batches_, &UnconfirmedBatch::is_reserved);
+    const Clock::time_point due_time = Clock::now() - kReserveDelay;
+    for (UnconfirmedBatch& batch : unconfirmed_batches_) {
+      if (batch.start_time <= due_time && !std::exchange(batch.is_reserved, true))
+        batches.push_back(GetEncodedEntries(batch.call));
+    }
+    lock.unlock();
+    if (is_obsolete) std::ignore = reserve_.EraseBatches();  // The next iteration repeats it.
+    AppendToReserve(batches);
+  }
+}
+
+void AuditLog::AppendToReserve(std::span<const std::string> batches) {
+  if (batches.empty()) return;
+  const Status status = reserve_.AppendBatches(batches);
+  if (!std::exchange(has_reserve_failed_, !status) && !status) {
+    spdlog::warn("a reboot can lose the audit entries that no majority has confirmed: {}",
+                 status.error().message);
   }
 }
 
@@ -195,7 +244,7 @@ Status AuditLog::PackDueBatches() {
   const int64_t due_unix_ms =
       ReadAuditClockMs() -
       std::min(kMaxBatchAgeMs, GetRetentionMs() / kMinSegmentCountPerRetention);
-  return PackAuditBatches(client_, staged.entries, due_unix_ms);
+  return PackAuditBatches(client_, staged, due_unix_ms);
 }
 
 Result<int64_t> AuditLog::ReadClusterTimeMs() {

@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "audit/audit_query.h"
+#include "audit/audit_reserve.h"
 #include "audit/audit_spool.h"
 
 namespace seqsplit {
@@ -56,12 +57,17 @@ class AuditLog {
     WriteAuditCall call;
     std::future<ClientEvent> event;  // Invalid if `call` is not running.
     std::filesystem::path spool_path;
+    Clock::time_point start_time = Clock::now();
+    bool is_reserved = false;  // It has been passed to `reserve_`, or was recovered from that.
   };
 
   std::deque<UnconfirmedBatch> BuildRecoveredBatches();
   // Repeats the writes that failed, and removes the others' spool files.
   Status ConfirmBatches();
   void WriteQueuedEntries(const std::stop_token& stop_token);
+  // Copies the batches that stay unconfirmed into `reserve_`, and erases it once none remains.
+  void MaintainReserve(const std::stop_token& stop_token);
+  void AppendToReserve(std::span<const std::string> batches);
   void RunMaintenance(const std::stop_token& stop_token);
   AuditEntry CreateEventEntry(const AuditEvent& event) const;
   Status LogClusterEvents(const AuditRead& logged_events);
@@ -78,6 +84,9 @@ class AuditLog {
   std::atomic<int64_t> cluster_time_ms_ = INT64_MAX;  // As in AuditEntry.
   std::mutex mutex_;
   AuditSpool spool_;
+  // These two belong to `reserve_thread_`, so that no other thread waits for the disk.
+  AuditReserve reserve_;
+  bool has_reserve_failed_ = false;
   std::condition_variable_any condition_;
   std::vector<std::pair<AuditEntry, NameResolver>> queue_;
   std::deque<UnconfirmedBatch> unconfirmed_batches_;  // Oldest first.
@@ -85,6 +94,7 @@ class AuditLog {
   std::deque<std::pair<Clock::time_point, size_t>> recent_reads_;  // Oldest first.
   std::jthread writer_thread_;
   std::jthread maintenance_thread_;
+  std::jthread reserve_thread_;
 };
 
 }  // namespace seqsplit

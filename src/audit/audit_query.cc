@@ -12,9 +12,10 @@ bool ContainsIgnoringCase(std::string_view name, std::string_view text) {
   return !std::ranges::search(name, text, {}, convert_case, convert_case).empty();
 }
 
+// An entry that release 0.3.0 has packed has no cluster time, and expires with its segment.
 bool HasExpired(const AuditEntry& entry, const AuditQuery& query) {
-  return entry.unix_ms() < query.expiry_unix_ms &&
-         (!entry.has_cluster_time_ms() || entry.cluster_time_ms() < query.expiry_cluster_time_ms);
+  return entry.unix_ms() < query.expiry_unix_ms && entry.has_cluster_time_ms() &&
+         entry.cluster_time_ms() < query.expiry_cluster_time_ms;
 }
 
 // The outcome is not checked, because a later copy of the entry can have another.

@@ -63,7 +63,7 @@ TEST(AuditQueryTest, EntryExpiresOnlyIfItPrecedesBothTimes) {
                            .expiry_cluster_time_ms = expiry_cluster_time_ms};
     return !ListIdsOfAllPages({{BuildPart({entry})}}, query).empty();
   };
-  EXPECT_FALSE(is_listed(entry.unix_ms() + 1, 0));  // As release 0.3.0 wrote it.
+  EXPECT_TRUE(is_listed(entry.unix_ms() + 1, 11));  // As release 0.3.0 packed it.
   entry.set_cluster_time_ms(10);
   EXPECT_TRUE(is_listed(entry.unix_ms() + 1, 10));
   EXPECT_TRUE(is_listed(entry.unix_ms(), 11));

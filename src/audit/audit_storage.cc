@@ -19,11 +19,15 @@ std::string FormatBatchKeyPrefix(int64_t unix_ms) {
   return fmt::format("{}{:015}/", kAuditBatchKeyPrefix, unix_ms);
 }
 
+// `batches` are entries of `staged`. An entry of release 0.3.0 gets its batch's cluster time.
 Result<std::vector<AuditEntry>> DecodeBatches(
-    std::span<const RegistryEntries::value_type> batches) {
+    const AuditRead& staged, std::span<const RegistryEntries::value_type> batches) {
   std::vector<AuditEntry> entries;
   for (const auto& [key, value] : batches) {
     SEQSPLIT_ASSIGN_OR_RETURN(std::vector<AuditEntry> batch, DecodeAuditEntries(value));
+    for (AuditEntry& entry : batch) {
+      if (!entry.has_cluster_time_ms()) entry.set_cluster_time_ms(staged.cluster_times_ms.at(key));
+    }
     std::ranges::move(batch, std::back_inserter(entries));
   }
   return entries;
@@ -53,7 +57,7 @@ Result<std::vector<AuditEntry>> ReadSegment(ClusterClient& client, const std::st
 }
 
 // Returns the number of batches that it has moved.
-Result<size_t> PackSegment(ClusterClient& client,
+Result<size_t> PackSegment(ClusterClient& client, const AuditRead& staged,
                            std::span<const RegistryEntries::value_type> batches,
                            int64_t due_unix_ms) {
   size_t batch_count = 0;
@@ -66,7 +70,7 @@ Result<size_t> PackSegment(ClusterClient& client,
   if (batches.empty() || (!is_full() && batches.front().first >= FormatBatchKeyPrefix(due_unix_ms)))
     return 0;
   batches = batches.first(batch_count);
-  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<AuditEntry> entries, DecodeBatches(batches));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<AuditEntry> entries, DecodeBatches(staged, batches));
   SEQSPLIT_RETURN_IF_ERROR(
       client.RunCall<ChangeApplied>(StoreBlobCall{BuildSegmentHeader(entries)}));
   WriteAuditCall erasure;
@@ -82,10 +86,11 @@ WriteRegistryCall BuildAuditBatch(std::span<const AuditEntry> entries) {
           EncodeAuditEntries(entries)};
 }
 
-Status PackAuditBatches(ClusterClient& client, std::span<const RegistryEntries::value_type> batches,
-                        int64_t due_unix_ms) {
+Status PackAuditBatches(ClusterClient& client, const AuditRead& staged, int64_t due_unix_ms) {
+  std::span<const RegistryEntries::value_type> batches = staged.entries;
   while (true) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const size_t batch_count, PackSegment(client, batches, due_unix_ms));
+    SEQSPLIT_ASSIGN_OR_RETURN(const size_t batch_count,
+                              PackSegment(client, staged, batches, due_unix_ms));
     if (batch_count == 0) return {};
     batches = batches.subspan(batch_count);
   }
@@ -96,8 +101,9 @@ Result<AuditPartList> ListAuditParts(ClusterClient& client, int64_t since_unix_m
   SEQSPLIT_ASSIGN_OR_RETURN(AuditRead staged,
                             client.RunCall<AuditRead>(ReadAuditCall{kAuditBatchKeyPrefix}));
   AuditPartList list;
-  list.parts.push_back(
-      {0, INT64_MAX, [batches = std::move(staged.entries)] { return DecodeBatches(batches); }});
+  list.parts.push_back({0, INT64_MAX, [staged = std::move(staged)] {
+                          return DecodeBatches(staged, staged.entries);
+                        }});
   ListRecordsCall call{.principal = kAuditPrincipal};
   while (true) {
     SEQSPLIT_ASSIGN_OR_RETURN(const RecordsListed page, client.RunCall<RecordsListed>(call));

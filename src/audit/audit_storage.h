@@ -12,10 +12,9 @@ namespace seqsplit {
 // Returns the write of a new batch. `entries` is not empty.
 WriteRegistryCall BuildAuditBatch(std::span<const AuditEntry> entries);
 
-// Moves the oldest of `batches`, which are sorted by key, into one segment if they fill it or if
-// one is from before `due_unix_ms`. Repeats that with the others.
-Status PackAuditBatches(ClusterClient& client, std::span<const RegistryEntries::value_type> batches,
-                        int64_t due_unix_ms);
+// Moves the oldest of the batches in `staged` into one segment if they fill it or if one is
+// from before `due_unix_ms`. Repeats that with the others.
+Status PackAuditBatches(ClusterClient& client, const AuditRead& staged, int64_t due_unix_ms);
 
 // The entries of a segment, or of all batches.
 struct AuditPart {

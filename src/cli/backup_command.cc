@@ -5,6 +5,9 @@
 
 #include "cli/backup_files.h"
 #include "cli/backup_location.h"
+#include "cluster/export/export_calls.h"
+#include "cluster/library_keys.h"
+#include "cluster/merge/merge_rules.h"
 #include "cluster/replication/deletion_markers.h"
 #include "http_client/http_client.h"
 #include "restore/file_index.h"
@@ -59,31 +62,155 @@ Status AppendPage(wire::ExportPage& page, ArchiveWriter& writer, wire::ArchivedC
   return {};
 }
 
-// Returns the number of records. The next page is requested while the current one is written.
-Result<int64_t> CopyPages(BackupClient& client, ArchiveWriter& writer,
-                          wire::ArchivedCluster& cluster) {
-  const auto request_page = [&client](const std::string& cursor) {
-    return std::async(std::launch::async, [&client, cursor] {
-      return client.RequestFromCluster("/pages?cursor=" + EscapePathSegment(cursor));
-    });
+// Visits the pages from `cursor` on. The next page is requested while the current one is visited.
+// `first_page_time_ms` is set by the first page, unless it is set already.
+Status VisitPages(BackupClient& client, const std::string& cursor, bool has_earlier_release,
+                  std::optional<int64_t>& first_page_time_ms,
+                  const std::function<Status(wire::ExportPage&, size_t byte_count)>& visit) {
+  const auto request_page = [&](const std::string& page_cursor) {
+    std::string path = "/pages?cursor=" + EscapePathSegment(page_cursor);
+    // The pages of release 0.3.0 start no hold.
+    if (first_page_time_ms && !has_earlier_release)
+      path += fmt::format("&first_page_time_ms={}", *first_page_time_ms);
+    return std::async(std::launch::async,
+                      [&client, path] { return client.RequestFromCluster(path); });
   };
-  ProgressPrinter progress;
-  int64_t record_count = 0;
-  size_t byte_count = 0;
-  for (auto next_body = request_page(""); next_body.valid();) {
+  for (auto next_body = request_page(cursor); next_body.valid();) {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::string body, next_body.get());
     wire::ExportPage page;
     // A reply that is cut between two fields lacks this last one.
     if (!page.ParseFromString(body) || !page.has_configuration())
       return MakeError(ErrorCode::kDataCorrupt, "a node sent an invalid page");
+    if (!first_page_time_ms) first_page_time_ms = page.cluster_time_ms();
     if (!page.next_cursor().empty()) next_body = request_page(page.next_cursor());
-    record_count += page.records_size();
-    byte_count += body.size();
-    SEQSPLIT_RETURN_IF_ERROR(AppendPage(page, writer, cluster));
-    progress.ReportPage(page, record_count, byte_count);
+    SEQSPLIT_RETURN_IF_ERROR(visit(page, body.size()));
   }
-  return record_count;
+  return {};
 }
+
+// Copies a cluster's records, registry and markers into an archive.
+//
+// A file moves by a copy and a deletion. The markers are read after the records, so they can have
+// the deletion although the records lack the copy. A further pass then adds the blobs of that time.
+// The copy can move again before that pass reads it, so the markers are read once more, and replace
+// the earlier ones, with another pass, if they show that.
+class PageCopier {
+ public:
+  PageCopier(BackupClient& client, ArchiveWriter& writer, wire::ArchivedCluster& cluster)
+      : client_(client), writer_(writer), cluster_(cluster) {}
+
+  // Returns the number of records.
+  Result<int64_t> CopyPages() {
+    SEQSPLIT_ASSIGN_OR_RETURN(CatalogEntries catalog, CopySeries(""));
+    const auto is_concurrent_deletion = [&](const wire::CatalogEntry& entry) {
+      return entry.version() >= GetWholeInterval().start_time_ms &&
+             (IsBlobMarker(entry) || entry.kind() == wire::CatalogEntry::PURGE);
+    };
+    if (!cluster_.has_earlier_release() && std::ranges::any_of(catalog, is_concurrent_deletion))
+      SEQSPLIT_RETURN_IF_ERROR(CopyRecentBlobs(catalog));
+    wire::ArchiveEntry entry;
+    for (wire::CatalogEntry& catalog_entry : catalog) {
+      *entry.mutable_catalog_entry() = std::move(catalog_entry);
+      SEQSPLIT_RETURN_IF_ERROR(writer_.AppendEntry(entry));
+    }
+    return record_count_;
+  }
+
+ private:
+  using CatalogEntries = std::vector<wire::CatalogEntry>;
+
+  // Covers a page's duration, and the records that were not committed at its start.
+  static constexpr int64_t kIntervalMarginMs = 60'000;
+  static constexpr int kMaxPassCount = 8;
+
+  BlobInterval GetWholeInterval() const {
+    return {first_page_time_ms_.value_or(0) - kIntervalMarginMs, INT64_MAX};
+  }
+
+  // Appends the blobs that precede `catalog`, which it can replace with a later one.
+  Status CopyRecentBlobs(CatalogEntries& catalog) {
+    BlobInterval interval = GetWholeInterval();
+    for (int pass_count = 1;; ++pass_count) {
+      interval.end_time_ms = cluster_.cluster_time_ms();
+      SEQSPLIT_RETURN_IF_ERROR(CopySeries(FormatIntervalCursor(interval)));
+      SEQSPLIT_ASSIGN_OR_RETURN(CatalogEntries later_catalog,
+                                CopySeries(std::string(kRegistryCursor)));
+      if (!CanLackMovedFile(catalog, later_catalog)) return {};
+      if (pass_count == kMaxPassCount) break;
+      catalog = std::move(later_catalog);
+      interval.start_time_ms = interval.end_time_ms - kIntervalMarginMs;
+    }
+    fmt::print(stderr,
+               "Warning: new files were deleted during each of the backup's last {} passes, so "
+               "the archive can lack a file that was moved twice meanwhile. Take another backup.\n",
+               kMaxPassCount);
+    return {};
+  }
+
+  // True if an entry that only `later_catalog` has is the deletion of a matter, a person or a blob
+  // that the archive lacks, or is a matter of which the archive has a blob.
+  bool CanLackMovedFile(const CatalogEntries& catalog, const CatalogEntries& later_catalog) const {
+    std::set<std::pair<wire::CatalogEntry::Kind, std::string_view>> known_keys;
+    for (const wire::CatalogEntry& entry : catalog) known_keys.emplace(entry.kind(), entry.key());
+    return std::ranges::any_of(later_catalog, [&](const wire::CatalogEntry& entry) {
+      if (known_keys.contains({entry.kind(), entry.key()})) return false;
+      if (IsBlobMarker(entry)) return !files_.HasAllRecords(entry.key());
+      return entry.kind() == wire::CatalogEntry::PURGE || recent_matter_keys_.contains(entry.key());
+    });
+  }
+
+  // Appends the records and the audit entries of the pages from `cursor` on, and returns their
+  // other entries.
+  Result<CatalogEntries> CopySeries(const std::string& cursor) {
+    CatalogEntries catalog;
+    const auto copy_page = [&](wire::ExportPage& page, size_t byte_count) -> Status {
+      for (wire::CatalogEntry& entry : std::exchange(*page.mutable_catalog_entries(), {})) {
+        if (entry.kind() == wire::CatalogEntry::AUDIT) {
+          *page.add_catalog_entries() = std::move(entry);
+        } else {
+          catalog.push_back(std::move(entry));
+        }
+      }
+      IndexRecords(page);
+      byte_count_ += byte_count;
+      SEQSPLIT_RETURN_IF_ERROR(AppendPage(page, writer_, cluster_));
+      progress_.ReportPage(page, record_count_, byte_count_);
+      return {};
+    };
+    SEQSPLIT_RETURN_IF_ERROR(VisitPages(client_, cursor, cluster_.has_earlier_release(),
+                                        first_page_time_ms_, copy_page));
+    return catalog;
+  }
+
+  // Also removes the records that the archive has already from `page`.
+  void IndexRecords(wire::ExportPage& page) {
+    const auto is_duplicate = [&](const wire::RecordCopy& record) {
+      return recent_record_ids_.contains(record.metadata().response_id());
+    };
+    auto& records = *page.mutable_records();
+    records.erase(std::remove_if(records.begin(), records.end(), is_duplicate), records.end());
+    record_count_ += records.size();
+    for (const wire::RecordCopy& record : records) {
+      files_.AddRecord(record);
+      const wire::RecordMetadata& metadata = record.metadata();
+      if (!GetWholeInterval().Contains(metadata)) continue;
+      recent_record_ids_.insert(metadata.response_id());
+      recent_matter_keys_.insert(kMatterKeyPrefix + GetPrincipalOwner(metadata.principal()));
+    }
+  }
+
+  BackupClient& client_;
+  ArchiveWriter& writer_;
+  wire::ArchivedCluster& cluster_;
+  ProgressPrinter progress_;
+  int64_t record_count_ = 0;
+  size_t byte_count_ = 0;
+  std::optional<int64_t> first_page_time_ms_;
+  FileIndex files_;
+  // These two are of the archive's records in GetWholeInterval.
+  std::set<std::string> recent_record_ids_;
+  std::set<std::string> recent_matter_keys_;
+};
 
 // Returns the number of records.
 Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer, BackupFileCollector& files,
@@ -96,7 +223,8 @@ Result<int64_t> CopyCluster(BackupClient& client, ArchiveWriter& writer, BackupF
   cluster.set_started_unix_ms(std::chrono::system_clock::now().time_since_epoch() /
                               std::chrono::milliseconds(1));
   SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
-  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t record_count, CopyPages(client, writer, cluster));
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t record_count,
+                            PageCopier(client, writer, cluster).CopyPages());
   SEQSPLIT_RETURN_IF_ERROR(files.CollectFiles(cluster));
   SEQSPLIT_RETURN_IF_ERROR(files.Finish(previous_path, passphrase));
   SEQSPLIT_RETURN_IF_ERROR(writer.AppendEntry(cluster_entry));
@@ -178,17 +306,49 @@ Status WriteBackup(const BackupOptions& options, const Passphrase& passphrase) {
   return {};
 }
 
+using ErasureEntries =
+    std::map<std::pair<wire::CatalogEntry::Kind, std::string>, wire::CatalogEntry>;
+
+// A file whose owner was deleted during the backup can lack parts too, and gets no warning.
+void WarnOfPartialFiles(FileIndex& files, std::span<const wire::RecordMetadata> manifests,
+                        const ErasureEntries& erasures) {
+  const auto find_entry = [&](wire::CatalogEntry::Kind kind, const std::string& key) {
+    const auto entry = erasures.find({kind, key});
+    return entry == erasures.end() ? nullptr : &entry->second;
+  };
+  std::set<std::string> descriptions;
+  for (const wire::RecordMetadata& manifest : manifests) {
+    if (files.ClassifyRecord(manifest.response_id()) == FileIndex::RecordRole::kPartial &&
+        !IsErased(find_entry, manifest))
+      descriptions.insert(files.DescribeFile(manifest.response_id()));
+  }
+  for (const std::string& description : descriptions) {
+    fmt::print(stderr,
+               "Warning: the archive lacks a part of {}, so a restore leaves that out. Restore "
+               "it together with an earlier archive.\n",
+               description);
+  }
+}
+
 Status VerifyBackup(const fs::path& path, const Passphrase& passphrase) {
   std::optional<wire::ArchivedCluster> cluster;
   int64_t record_count = 0;
   bool has_authority_key = false;
   FileIndex files;
   std::vector<wire::CatalogEntry> markers;
+  std::vector<wire::RecordMetadata> manifests;
+  ErasureEntries erasures;
   SEQSPLIT_RETURN_IF_ERROR(VisitArchiveEntries(path, passphrase, [&](wire::ArchiveEntry& entry) {
     files.AddRecord(entry.record());
     files.AddHolder(entry.record().metadata().response_id(), /*input_index=*/0);
     if (entry.has_catalog_entry() && ParseConversationKey(entry.catalog_entry().key()))
       markers.push_back(entry.catalog_entry());
+    if (!files.DescribeFile(entry.record().metadata().response_id()).empty())
+      manifests.push_back(entry.record().metadata());
+    if (const wire::CatalogEntry& erasure = entry.catalog_entry();
+        erasure.kind() == wire::CatalogEntry::DELETION ||
+        erasure.kind() == wire::CatalogEntry::PURGE)
+      erasures[{erasure.kind(), erasure.key()}] = erasure;
     if (entry.has_cluster()) cluster = entry.cluster();
     record_count += entry.has_record() ? 1 : 0;
     has_authority_key |= entry.authority_file().name() == "ca.key";
@@ -199,6 +359,7 @@ Status VerifyBackup(const fs::path& path, const Passphrase& passphrase) {
   files.KeepLastVersions();
   for (const std::string& warning : files.ListLostVersionWarnings(*cluster, markers, 0))
     fmt::print(stderr, "{}\n", warning);
+  WarnOfPartialFiles(files, manifests, erasures);
   fmt::print("{} is intact: {} records of cluster {:016x} from {:%F %R} UTC, {} the CA's key.\n",
              path.string(), record_count, cluster->configuration().identity().cluster_id(),
              fmt::gmtime(cluster->started_unix_ms() / 1000),

@@ -45,6 +45,13 @@ Status SetDirectory(const ClusterEndpoints& endpoints, const DirectoryOptions& o
   }
   SEQSPLIT_RETURN_IF_ERROR(ApplyChange(endpoints, request));
   fmt::print("The directory is set. Members of its groups can now sign in on the web page.\n");
+  if (options.body.value("urls", json::array()).size() < 2) return {};
+  // One working server suffices for the change, so it has not tested the others.
+  const Result<json> status = RequestJson(
+      endpoints, {.path = fmt::format("{}/status", kDirectoryPath), .timeout = request.timeout});
+  for (const std::string& message :
+       status.value_or(json::object()).value("server_problems", std::vector<std::string>()))
+    fmt::print(stderr, "seqsplit: a server cannot take over from the others: {}\n", message);
   return {};
 }
 

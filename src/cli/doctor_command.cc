@@ -15,8 +15,10 @@
 #include "cluster/replication/store_directory.h"
 #include "kernels/instruction_set.h"
 #include "net/certificate.h"
+#include "net/secret_check.h"
 #include "net/socket_options.h"
 #include "node/https_certificate.h"
+#include "node/storage/state_file.h"
 
 namespace seqsplit {
 namespace {
@@ -84,6 +86,20 @@ void CheckFileMode(Report& report, const fs::path& path, const fs::path& data_di
                                        : fmt::format("`chmod go= {}`", path.string())));
 }
 
+// A member has a recorded key, but a machine that has only joined needs the current secret.
+void CheckJoinSecret(Report& report, const NodeSettings& settings) {
+  const Result<wire::NodeState> state = ReadNodeState(settings.data_directory);
+  if (!state || !state->member_keys().keys().empty() || state->members_size() > 1) return;
+  for (const std::string& seed : settings.seed_addresses) {
+    const Result<HostPort> address = ParseHostPort(seed);
+    if (!address || !IsSecretRejected(settings.node_id, *address, settings.secret)) continue;
+    return report.RequireCheck(
+        false, "cluster secret",
+        fmt::format("the node at {} rejects it, so this one is never admitted. {}", seed,
+                    kRejoinAdvice));
+  }
+}
+
 // Returns the node's ID, unless it is a worker or its configuration is invalid.
 std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config_file) {
   const Result<NodeOptions> options = ReadNodeOptions(config_file);
@@ -103,6 +119,7 @@ std::optional<std::string> CheckLocalNode(Report& report, const fs::path& config
       free_bytes >= kMinFreeDiskBytes, "free disk space",
       fmt::format("only {} MB; a node with a full disk stores no records", free_bytes / 1'000'000));
   if (settings->IsWorker()) return std::nullopt;
+  CheckJoinSecret(report, *settings);
   Report::RecommendCheck(
       !IsCertificateDue(*settings), "HTTPS certificate",
       "it is missing, not yet valid, expires soon or lacks this machine's address. It is renewed "
@@ -297,6 +314,9 @@ void CheckSignIn(Report& report, const ClusterEndpoints& endpoints, const json& 
     const json problem = reply ? reply->value("problem", json()) : json(reply.error().message);
     report.RequireCheck(problem.is_null(), "directory from node " + node.value("id", ""),
                         problem.is_string() ? problem.get<std::string>() : "");
+    for (const std::string& message :
+         reply.value_or(json::object()).value("server_problems", std::vector<std::string>()))
+      Report::RecommendCheck(false, "directory server from node " + node.value("id", ""), message);
   }
 }
 

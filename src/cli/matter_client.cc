@@ -128,13 +128,16 @@ Result<std::vector<json>> MatterClient::ListItems(const std::string& path) {
 }
 
 Result<bool> MatterClient::OpenMatter(const std::string& name) {
+  // As RequestFields::GetLabel stores it.
+  std::string stored_name = name;
+  std::ranges::replace_if(stored_name, [](unsigned char byte) { return byte < ' '; }, ' ');
   // A creation whose reply is lost can have taken effect, so each attempt lists the matters first.
   return RepeatWhileUnavailable<bool>([&]() -> Result<bool> {
     SEQSPLIT_ASSIGN_OR_RETURN(std::vector<json> matters, ListItems("/v1/vector_stores"));
     std::set<std::string> listed_ids;
     for (const json& matter : matters) listed_ids.insert(matter.value("id", ""));
     std::erase_if(matters, [&](const json& matter) {
-      return matter.value("id", "") != name && matter.value("name", "") != name;
+      return matter.value("id", "") != name && matter.value("name", "") != stored_name;
     });
     const bool creates_matter = matters.empty();
     if (creates_matter) {
@@ -188,7 +191,8 @@ Result<json> MatterClient::SetSource(const std::string& file_id, const json& sou
 }
 
 Result<bool> MatterClient::RemoveSource(const std::string& file_id, const std::string& source_id,
-                                        bool is_last, const std::string& replacement_id) {
+                                        bool is_last, const std::string& replacement_id,
+                                        bool retries_conflict) {
   constexpr int kMaxAttemptCount = 4;
   const std::string deletion_path =
       fmt::format("{}/{}?sync_source={}&replaced_by={}", files_path_, file_id,
@@ -199,7 +203,8 @@ Result<bool> MatterClient::RemoveSource(const std::string& file_id, const std::s
                                        : SetSource(file_id, {{"id", source_id}});
     if (reply) return is_last;
     if (reply.error().code == ErrorCode::kNotFound) return true;
-    if (reply.error().code != ErrorCode::kConflict || attempt == kMaxAttemptCount)
+    if (reply.error().code != ErrorCode::kConflict || !retries_conflict ||
+        attempt == kMaxAttemptCount)
       return std::unexpected(reply.error());
   }
 }

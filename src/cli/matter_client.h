@@ -34,9 +34,10 @@ class MatterClient {
   Result<nlohmann::json> SetSource(const std::string& file_id, const nlohmann::json& source);
 
   // Deletes the file if it has no other source, which `is_last` expects. Returns true if the file
-  // is gone. `replacement_id` can be empty. Fails with kConflict if that file is gone.
+  // is gone. `replacement_id` can be empty. Fails with kConflict if that file is gone, or
+  // if `is_last` is wrong and `retries_conflict` is false.
   Result<bool> RemoveSource(const std::string& file_id, const std::string& source_id, bool is_last,
-                            const std::string& replacement_id);
+                            const std::string& replacement_id, bool retries_conflict);
 
  private:
   using Clock = std::chrono::steady_clock;

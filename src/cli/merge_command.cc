@@ -72,6 +72,9 @@ Status MergeIntoCluster(const RestoreOptions& options, const ClusterEndpoints& e
   SEQSPLIT_ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::Acquire(temporary_directory));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::unique_ptr<MergeInputs> inputs,
                             options.OpenInputs(temporary_directory));
+  // An archive has the copy of each file that was moved before its markers were read.
+  const bool has_directory = std::ranges::any_of(
+      inputs->GetInputs(), [](const auto& input) { return !input.description.is_archive; });
   int record_count = 0;
   BatchMerged total;
   std::set<std::string> kept_ids;  // Of the records of blobs that outlast an ambiguous marker.
@@ -85,6 +88,11 @@ Status MergeIntoCluster(const RestoreOptions& options, const ClusterEndpoints& e
     for (const std::string& id : omitted_ids) inputs->ReportOmittedRecord(id);
     for (const std::string& warning : reply.value("warnings", std::vector<std::string>()))
       inputs->ReportWarning(warning);
+    if (has_directory) {
+      for (const std::string& warning :
+           reply.value("erased_file_warnings", std::vector<std::string>()))
+        inputs->ReportWarning(warning);
+    }
     record_count += batch.records_size() - static_cast<int>(omitted_ids.size());
     total.written_count += reply.value("written_count", 0);
     total.erased_count += reply.value("erased_count", 0);

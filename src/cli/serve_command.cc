@@ -82,9 +82,10 @@ Result<HttpServerSettings> BuildHttpSettings(const NodeOptions& options) {
       return MakeError(ErrorCode::kInvalidArgument, "{} is empty",
                        options.initial_api_key_file.string());
     }
-    if (HasRevocationMarker(options.initial_api_key_file, HashApiKey(key))) {
+    if (const auto marker_path =
+            FindRevocationMarker(options.initial_api_key_file, HashApiKey(key))) {
       spdlog::info("{} marks the initial API key as revoked, so it is neither added nor enabled",
-                   GetRevocationMarkerPath(options.initial_api_key_file).string());
+                   marker_path->string());
     } else {
       http.initial_api_key_hash = HashApiKey(key);
       http.initial_api_key_file = options.initial_api_key_file;

@@ -299,14 +299,15 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
       LoadOrGenerateCredential(options.GetSecretFile(), GenerateClusterSecret));
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
                             LoadOrGenerateCredential(options.initial_api_key_file, GenerateApiKey));
-  if (restore && HasRevocationMarker(options.initial_api_key_file, HashApiKey(api_key))) {
+  const auto marker_path = FindRevocationMarker(options.initial_api_key_file, HashApiKey(api_key));
+  if (restore && marker_path) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} marks the key in --initial-api-key-file as revoked; name another file, or "
                      "omit the option",
-                     GetRevocationMarkerPath(options.initial_api_key_file).string());
+                     marker_path->string());
   }
-  std::error_code ignored_error;  // A marker can only be from another cluster.
-  fs::remove(GetRevocationMarkerPath(options.initial_api_key_file), ignored_error);
+  // A marker can only be from another cluster.
+  RemoveRevocationMarkers(options.initial_api_key_file, HashApiKey(api_key));
   SEQSPLIT_ASSIGN_OR_RETURN(const NodeSettings settings, options.BuildSettings());
   // The CA comes after the model. One that a failed command left would sign after a later `join`.
   NodeSettings settings_without_certificate = settings;

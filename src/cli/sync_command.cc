@@ -68,7 +68,7 @@ Status RunSync(SyncOptions options, ClusterEndpoints endpoints) {
   SEQSPLIT_ASSIGN_OR_RETURN(endpoints.urls, ListFailoverUrls(endpoints, kConnectTimeout));
   SEQSPLIT_ASSIGN_OR_RETURN(const json person,
                             RetryRequest(endpoints, {.path = "/v1/me"}, kConnectTimeout));
-  options.person_id = person.value("id", "");
+  options.person_id = person.value("person_id", "");
   MatterClient client(endpoints);
   SEQSPLIT_ASSIGN_OR_RETURN(const bool is_new,
                             client.OpenMatter(ReplaceInvalidUtf8(options.matter_name)));

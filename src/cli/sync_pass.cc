@@ -19,11 +19,23 @@ using nlohmann::json;
 // These names are stored, so they never change.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SyncSource, id, directory, path, previous_path,
                                                 source_id, volume_id, medium_id, anchor_path,
-                                                anchor_id, mount_point)
+                                                anchor_id, anchor_type, directory_id, mount_point)
 
 namespace {
 
 constexpr int kMaxAttemptCount = 3;  // Of a pass whose plan another client's change has outdated.
+
+// True if a directory above `path` has an encoded name that is the name of its sibling.
+bool HasAmbiguousDirectory(fs::path directory, const fs::path& path) {
+  for (const fs::path& name : path.parent_path()) {
+    if (std::error_code ignored_error;
+        !IsValidUtf8(name.string()) &&
+        fs::is_directory(directory / EncodePath(name), ignored_error))
+      return true;
+    directory /= name;
+  }
+  return false;
+}
 
 FileVersion ReadFileVersion(const fs::path& path) {
   const auto convert_time = [](const timespec& time) {
@@ -94,6 +106,8 @@ const char* DescribeKeepReason(KeepReason reason) {
              "obsolete";
     case KeepReason::kUnreadSuccessor:
       return "until their new version or name is stored with its text";
+    case KeepReason::kUnlistedDirectory:
+      return "that can have moved into a subdirectory which cannot be listed; --prune deletes them";
     case KeepReason::kNotSynced:
       return "that were not synced, and differ from the files with their paths";
     case KeepReason::kOtherEncoding:
@@ -146,7 +160,8 @@ Result<PassResult> DirectorySync::RunPass(const DirectoryScan& earlier_scan) {
 
 Result<SyncPlan> DirectorySync::WriteFiles(const DirectoryScan& earlier_scan) {
   SEQSPLIT_ASSIGN_OR_RETURN(SyncPlan plan, BuildPlan(earlier_scan));
-  // A moved file can need a conversion, which only the plan after its move has.
+  // A moved file can need a conversion, and a written one can have another directory's duplicate.
+  // Only the plan after that write shows this.
   for (int round = 0; round < 2; ++round) {
     std::erase_if(plan.writes, [&](const PlannedWrite& write) {
       return state_.failures.contains(write.source.path);
@@ -174,7 +189,14 @@ Result<SyncPlan> DirectorySync::BuildPlan(const DirectoryScan& earlier_scan) {
   local_file_count_ = scan.size();
   std::erase_if(hashed_files_,
                 [&](const auto& entry) { return !scan.contains(entry.second.path); });
-  for (const auto& [path, version] : scan) paths.push_back(path);
+  std::set<fs::path> ambiguous_paths;
+  for (const auto& [path, version] : scan) {
+    if (HasAmbiguousDirectory(options_.directory, path)) {
+      ambiguous_paths.insert(path);
+    } else {
+      paths.push_back(path);
+    }
+  }
   LocalDirectory local{.path = EncodePath(options_.directory),
                        .volumes = IdentifyVolumes(options_.directory, paths)};
   for (const auto& [path, volume] : earlier_volumes) {
@@ -185,11 +207,28 @@ Result<SyncPlan> DirectorySync::BuildPlan(const DirectoryScan& earlier_scan) {
   }
   // An editor can save a file by deleting it and renaming another.
   for (const auto& [path, version] : earlier_scan) local.files[EncodePath(path)] = {};
+  std::set<std::string> encoded_paths;
   for (const auto& [path, version] : scan) {
+    if (!encoded_paths.insert(EncodePath(path)).second || ambiguous_paths.contains(path)) {
+      local.files[EncodePath(path)] = {.byte_count = version.byte_count};
+      ReportFailure(
+          EncodePath(path),
+          {ErrorCode::kConflict,
+           fmt::format("a {} whose name is not UTF-8 gets the same path; rename one of them",
+                       ambiguous_paths.contains(path) ? "directory" : "file")});
+      continue;
+    }
     const auto earlier = earlier_scan.find(path);
     const bool is_stable = earlier != earlier_scan.end() && earlier->second == version;
     local.files[EncodePath(path)] =
         is_stable ? HashFile(path, version) : LocalFile{.byte_count = version.byte_count};
+    local.files[EncodePath(path)].was_written = state_.written_paths.contains(EncodePath(path)) &&
+                                                !state_.refused_paths.contains(EncodePath(path));
+    if (std::error_code error; version.byte_count == 0 && path.filename() != "lost+found") {
+      // A directory without the search permission lists names, but not their sizes.
+      local.has_unlisted_directory |= fs::is_directory(options_.directory / path, error) ||
+                                      error == std::errc::permission_denied;
+    }
     if (!is_stable && !options_.watches && earlier != earlier_scan.end() &&
         !hashed_files_.contains(EncodePath(path)))
       ReportFailure(EncodePath(path), {ErrorCode::kConflict, "it changed during the sync"});
@@ -205,7 +244,8 @@ LocalFile DirectorySync::HashFile(const fs::path& path, const FileVersion& versi
     hashed.file.sha256 = EncodeHex(ComputeSha256(*bytes));
     hashed.file.depends_on_encoding = DependsOnTextEncoding(*bytes);
     if (hashed.file.depends_on_encoding) hashed.file.text_encoding = options_.text_encoding;
-  } else {
+  } else if (path.filename() != "lost+found" || version.byte_count > 0) {
+    // Only root can list a drive's directory of that name.
     ReportFailure(EncodePath(path), bytes.error());
   }
   return hashed.file;
@@ -224,9 +264,14 @@ Status DirectorySync::WriteFile(const PlannedWrite& write) {
   if (file) {
     const std::scoped_lock lock(mutex_);
     state_.move_count += write.is_move;
+    if (write.is_move) state_.written_paths.insert(write.source.path);
     return {};
   }
   const ErrorCode code = file.error().code;
+  if (code == ErrorCode::kConflict && !write.is_move) {
+    const std::scoped_lock lock(mutex_);
+    state_.refused_paths.insert(write.source.path);
+  }
   // The file has been deleted, or its other sources prevent the change.
   if (code == ErrorCode::kNotFound || code == ErrorCode::kConflict) return UploadFile(write);
   if (code != ErrorCode::kInvalidArgument) return std::unexpected(file.error());
@@ -256,6 +301,7 @@ Status DirectorySync::UploadFile(const PlannedWrite& write) {
   }
   hashed.file.was_converted = true;
   ++state_.upload_count;
+  state_.written_paths.insert(path);
   if (const std::string error = GetString(file->value("last_error", json()), "message");
       !error.empty()) {
     fmt::print(stderr, "seqsplit: {} is stored without text: {}\n", path, error);
@@ -265,8 +311,11 @@ Status DirectorySync::UploadFile(const PlannedWrite& write) {
 
 Status DirectorySync::RemoveFile(const PlannedRemoval& removal) {
   const StoredFile& file = *removal.file;
-  const Result<bool> is_deleted = client_.RemoveSource(
-      file.id, file.source->id, file.source_count == 1, removal.replacement_id);
+  const bool is_last = file.source_count == 1;
+  // A duplicate that has got a second source can be the copy that the other sync keeps.
+  const Result<bool> is_deleted =
+      client_.RemoveSource(file.id, file.source->id, is_last, removal.replacement_id,
+                           /*retries_conflict=*/!removal.is_duplicate || !is_last);
   const std::scoped_lock lock(mutex_);
   if (!is_deleted) {
     if (is_deleted.error().code != ErrorCode::kConflict) return std::unexpected(is_deleted.error());
@@ -274,7 +323,8 @@ Status DirectorySync::RemoveFile(const PlannedRemoval& removal) {
     return {};
   }
   state_.deletion_count += *is_deleted;
-  if (!*is_deleted && removal.replacement_id != file.id) state_.shared_files.push_back(&file);
+  if (!*is_deleted && removal.replacement_id != file.id && !removal.is_duplicate)
+    state_.shared_files.push_back(&file);
   return {};
 }
 

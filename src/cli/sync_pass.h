@@ -59,7 +59,9 @@ class DirectorySync {
     size_t deletion_count = 0;
     std::map<std::string, std::string> failures;  // Messages by path.
     std::vector<const StoredFile*> shared_files;  // They stay for another source.
-    bool has_conflict = false;  // The replacement of a file was gone at that file's removal.
+    std::set<std::string> written_paths;          // See LocalFile::was_written.
+    std::set<std::string> refused_paths;  // A stored file's other sources prevented their change.
+    bool has_conflict = false;            // Another client's change has outdated a removal.
     bool is_final = true;
   };
 

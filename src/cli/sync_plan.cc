@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "documents/document_files.h"
 
@@ -41,6 +42,7 @@ class SyncPlanner {
       present_source_ids_.insert(file.source->source_id);
       if (source_id.empty()) source_id = file.source->source_id;
     }
+    DeriveDirectoryIds(new_source_id);
     for (const auto& [path, local_file] : local_.files) {
       if (local_file.sha256.empty()) {
         unread_byte_counts_.insert(local_file.byte_count);
@@ -120,6 +122,49 @@ class SyncPlanner {
       const StoredFile*& current = current_files_[file.path];
       if (current == nullptr || get_rank(file) > get_rank(*current)) current = &file;
     }
+    SelectSharedFiles();
+  }
+
+  // Two syncs that write equal files to one path at the same time each store a copy. At least one
+  // of them sees both, and changes to the oldest copy that has a source of another directory.
+  void SelectSharedFiles() {
+    std::map<std::string, size_t> own_source_counts;  // By file ID.
+    for (const StoredFile& file : files_) own_source_counts[file.id] += IsOwn(file);
+    std::map<std::string, const StoredFile*> shared_files;  // By path.
+    for (const StoredFile& file : files_) {
+      if (!IsUnchanged(file) || file.source_count <= own_source_counts.at(file.id)) continue;
+      const LocalFile& local_file = local_.files.at(file.path);
+      const StoredFile& current = *current_files_.at(file.path);
+      if (!local_file.was_written || !IsOwn(current) || file.error_code != current.error_code ||
+          (local_file.depends_on_encoding && file.text_encoding != current.text_encoding))
+        continue;
+      const StoredFile*& shared = shared_files[file.path];
+      if (shared == nullptr || (shared->id == file.id && !IsOwn(*shared))) shared = &file;
+    }
+    for (const auto& [path, shared] : shared_files) {
+      const StoredFile*& current = current_files_.at(path);
+      if (current->id != shared->id) redundant_files_[path] = std::exchange(current, shared);
+    }
+  }
+
+  // Where the file system identifies no subdirectory, one keeps its ID as long as it has a synced
+  // file, and otherwise gets `new_id`.
+  void DeriveDirectoryIds(const std::string& new_id) {
+    for (const StoredFile& file : files_) {
+      if (IsOwn(file) && !file.source->directory_id.empty() && local_.files.contains(file.path))
+        derived_directory_ids_[ListAncestors(file.path).front()] = file.source->directory_id;
+    }
+    for (const auto& [path, local_file] : local_.files)
+      derived_directory_ids_.try_emplace(ListAncestors(path).front(), new_id);
+  }
+
+  // Returns an empty string for the root, and for a directory that has neither an ID nor a file.
+  std::string GetDirectoryId(const std::string& file_path) const {
+    const std::string& id = GetVolume(file_path).directory_id;
+    const auto derived = derived_directory_ids_.find(ListAncestors(file_path).front());
+    return !id.empty() || derived == derived_directory_ids_.end() || derived->first.empty()
+               ? id
+               : derived->second;
   }
 
   bool CanHaveMoved(const StoredFile& file, const std::string& path) const {
@@ -142,7 +187,7 @@ class SyncPlanner {
     for (const bool requires_equal_name : {true, false}) {
       for (const auto& [path, local_file] : local_.files) {
         const StoredFile* current = FindFile(current_files_, path);
-        if (predecessors_.contains(path) ||
+        if (predecessors_.contains(path) || redundant_files_.contains(path) ||
             (current != nullptr && (IsOwn(*current) || current->source_count == 0)))
           continue;
         const auto [begin, end] = candidates.equal_range(local_file.sha256);
@@ -168,6 +213,8 @@ class SyncPlanner {
     source.medium_id = volume.medium_id;
     source.anchor_path = volume.anchor_path;
     source.anchor_id = volume.anchor_id;
+    source.anchor_type = volume.anchor_type;
+    source.directory_id = GetDirectoryId(path);
     source.mount_point.clear();
     return source;
   }
@@ -180,8 +227,11 @@ class SyncPlanner {
       PlanMove(*predecessor, path);
       // An earlier version that stayed for its text follows the file.
       const StoredFile* earlier = FindFile(outdated_files_, predecessor->path);
-      if (!HasText(*predecessor) && earlier != nullptr && earlier->source_count == 1 &&
-          moved_files_.insert(earlier).second)
+      // All empty files are equal, so only the name shows that one has moved.
+      const bool is_same_file =
+          predecessor->byte_count > 0 || GetFileName(predecessor->path) == GetFileName(path);
+      if (is_same_file && !HasText(*predecessor) && earlier != nullptr &&
+          earlier->source_count == 1 && moved_files_.insert(earlier).second)
         PlanMove(*earlier, path);
       return;
     }
@@ -189,7 +239,8 @@ class SyncPlanner {
     const SyncSource new_source{.id = source_id + GetVolume(path).id,
                                 .previous_path = predecessor != nullptr ? predecessor->path : "",
                                 .source_id = source_id};
-    PlannedWrite write{LocateSource(is_own ? *current->source : new_source, path)};
+    const StoredFile* own = is_own ? current : FindFile(redundant_files_, path);
+    PlannedWrite write{LocateSource(own != nullptr ? *own->source : new_source, path)};
     if (predecessor != nullptr) write.text_encoding = predecessor->text_encoding;
     if (current != nullptr && !NeedsConversion(*current, local_file)) {
       if (HasOtherEncoding(*current, local_file))
@@ -229,14 +280,18 @@ class SyncPlanner {
         plan_.kept_files[KeepReason::kNotSynced].push_back(&file);
       return;
     }
-    if (IsUnchanged(file) && !IsOwn(file)) return;
+    // A redundant copy stays until the shared one has this directory's source.
+    if (IsUnchanged(file) &&
+        (!IsOwn(file) || (redundant_files_.contains(file.path) && !IsOwn(*current))))
+      return;
     const StoredFile* successor = FindFile(successors_, {file.path, file.sha256});
     if (const std::optional<KeepReason> reason = FindKeepReason(file, current, successor)) {
       plan_.kept_files[*reason].push_back(&file);
       return;
     }
     const StoredFile* replacement = current != nullptr ? current : successor;
-    plan_.removals.push_back({&file, replacement != nullptr ? replacement->id : ""});
+    plan_.removals.push_back(
+        {&file, replacement != nullptr ? replacement->id : "", IsUnchanged(file)});
   }
 
   // True if `successor` has the bytes of `file`, in an encoding that this sync has not selected.
@@ -263,9 +318,11 @@ class SyncPlanner {
     if (successor != nullptr && CanHaveMoved(file, successor->path)) return std::nullopt;
     const bool is_present = present_source_ids_.contains(source.source_id);
     if (origin == Origin::kOtherVolume) {
-      if (!is_present || local_.volumes.contains(source.anchor_path))
+      // An automounter removes the mount point of a drive that is unplugged.
+      if (!is_present || local_.volumes.contains(source.anchor_path) ||
+          source.anchor_type == kMountAnchorType)
         return KeepReason::kOtherVolume;
-      // The link or mount point itself is gone.
+      // The link or subvolume itself is gone.
       return prunes_ ? std::nullopt : std::optional(KeepReason::kEmptyDirectory);
     }
     if (origin == Origin::kOtherMedium) return KeepReason::kOtherMedium;
@@ -280,21 +337,27 @@ class SyncPlanner {
       return KeepReason::kUnreadSuccessor;
     }
     const std::filesystem::path path = file.path;
-    if (prunes_ || std::ranges::any_of(path, IsHiddenName) ||
-        occupied_directories_.contains({path.parent_path(), GetVolume(file.path).anchor_path}))
-      return std::nullopt;
-    return KeepReason::kEmptyDirectory;
+    if (prunes_ || std::ranges::any_of(path, IsHiddenName)) return std::nullopt;
+    const Volume& volume = GetVolume(file.path);
+    if (!occupied_directories_.contains({path.parent_path(), volume.anchor_path}))
+      return KeepReason::kEmptyDirectory;
+    if (!source.directory_id.empty() && source.directory_id != GetDirectoryId(file.path))
+      return KeepReason::kReplacedDirectory;
+    if (local_.has_unlisted_directory) return KeepReason::kUnlistedDirectory;
+    return std::nullopt;
   }
 
   const LocalDirectory& local_;
   const std::vector<StoredFile>& files_;
   const bool prunes_;
-  // The keys of these three are paths.
+  // The keys of these four are paths.
   std::map<std::string, const StoredFile*> current_files_;
+  std::map<std::string, const StoredFile*> redundant_files_;  // Replaced by SelectSharedFiles.
   std::map<std::string, const StoredFile*> predecessors_;
   std::map<std::string, const StoredFile*> outdated_files_;  // The latest with text.
   // By previous path and hash.
   std::map<std::pair<std::string, std::string>, const StoredFile*> successors_;
+  std::map<std::string, std::string> derived_directory_ids_;  // By path.
   std::set<const StoredFile*> moved_files_;
   std::set<std::string> present_source_ids_;
   std::set<std::string> hashes_without_text_;

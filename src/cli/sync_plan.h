@@ -25,6 +25,8 @@ struct SyncSource {
   std::string medium_id;  // Empty in a source that was stored without one.
   std::string anchor_path;
   std::string anchor_id;
+  std::string anchor_type;
+  std::string directory_id;
   std::string mount_point;
 
   bool operator==(const SyncSource&) const = default;
@@ -49,6 +51,8 @@ struct LocalFile {
   bool depends_on_encoding = false;
   std::string text_encoding;   // The one that its conversion has to use, or empty for any.
   bool was_converted = false;  // This process has uploaded this version.
+  // This pass has uploaded or moved it to its path, as another sync can have done at the same time.
+  bool was_written = false;
 };
 
 struct LocalDirectory {
@@ -56,6 +60,7 @@ struct LocalDirectory {
   std::map<std::string, LocalFile> files;  // By relative path.
   // Of the root, and of each existing directory above a local or stored file.
   std::map<std::string, Volume> volumes;
+  bool has_unlisted_directory = false;  // A subdirectory other than "lost+found".
 };
 
 struct PlannedWrite {
@@ -68,6 +73,7 @@ struct PlannedWrite {
 struct PlannedRemoval {
   const StoredFile* file = nullptr;
   std::string replacement_id;
+  bool is_duplicate = false;  // The replacement has the same path and bytes.
 };
 
 enum class KeepReason : uint8_t {
@@ -78,6 +84,7 @@ enum class KeepReason : uint8_t {
   kOtherMedium,
   kUnknownVolume,
   kUnreadSuccessor,
+  kUnlistedDirectory,
   kNotSynced,
   kOtherEncoding,
   kSuccessorInOtherEncoding,

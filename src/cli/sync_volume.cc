@@ -23,6 +23,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kIdLength = 24;
+// From IdentifyInode, without stable inode numbers and birth times.
+constexpr std::string_view kUnknownInode = "0/0.0";
 
 dev_t GetDevice(const fs::path& path) {
   struct stat status{};
@@ -77,6 +79,10 @@ MountTable ReadMountTable() {
   return mounts;
 }
 
+std::string ComputeShortId(const std::string& text) {
+  return EncodeHex(ComputeSha256(text)).substr(0, kIdLength);
+}
+
 Volume IdentifyVolume(const MountTable& mounts, const fs::path& directory,
                       const fs::path& anchor_path) {
   std::error_code ignored_error;
@@ -101,7 +107,8 @@ Volume IdentifyVolume(const MountTable& mounts, const fs::path& directory,
   return {.id = compute_id(identity + "/" + source).substr(0, kIdLength),
           .medium_id = compute_id(medium.drive_id + medium.partition_id).substr(0, kIdLength),
           .anchor_path = EncodePath(anchor_path),
-          .anchor_id = compute_id(IdentifyInode(anchor, mount.type)).substr(0, kIdLength),
+          .anchor_id = ComputeShortId(IdentifyInode(anchor, mount.type)),
+          .file_system_type = mount.type,
           .legacy_id = compute_id(identity),
           .mount_point = EncodePath(device_root),
           .is_legacy_id_unique = file_system_id != "0" && medium.drive_id.empty()};
@@ -130,11 +137,15 @@ std::map<std::string, Volume> IdentifyVolumes(const fs::path& directory,
     const auto parent = volumes.find(EncodePath(path.parent_path()));
     std::error_code error;
     if (parent == volumes.end() || !fs::is_directory(full_path, error)) continue;
-    const bool is_anchor = fs::is_symlink(full_path, error) ||
-                           mounts.contains(fs::canonical(full_path, error)) ||
-                           GetDevice(full_path) != GetDevice(full_path.parent_path());
-    volumes[EncodePath(path)] =
-        is_anchor ? IdentifyVolume(mounts, directory, path) : parent->second;
+    const bool is_link = fs::is_symlink(full_path, error);
+    const bool is_mount_point = !is_link && mounts.contains(fs::canonical(full_path, error));
+    const bool is_anchor =
+        is_link || is_mount_point || GetDevice(full_path) != GetDevice(full_path.parent_path());
+    Volume volume = is_anchor ? IdentifyVolume(mounts, directory, path) : parent->second;
+    volume.anchor_type = is_mount_point ? kMountAnchorType : parent->second.anchor_type;
+    const std::string inode = IdentifyInode(full_path, volume.file_system_type);
+    volume.directory_id = inode == kUnknownInode ? "" : ComputeShortId(inode);
+    volumes[EncodePath(path)] = std::move(volume);
   }
   return volumes;
 }

@@ -9,6 +9,9 @@
 
 namespace seqsplit {
 
+// Of an anchor at or below a subdirectory that is a mount point. It is stored, so it never changes.
+inline constexpr char kMountAnchorType[] = "mount";
+
 // The IDs are hashes, because every member of the matter can read them.
 struct Volume {
   std::string id;  // Of the computer, the device or server, and the file system.
@@ -18,6 +21,10 @@ struct Volume {
   // directory. `anchor_id` changes if another directory of the same volume gets its path.
   std::string anchor_path;
   std::string anchor_id;
+  std::string anchor_type;   // kMountAnchorType, or empty.
+  std::string directory_id;  // As `anchor_id`, for the subdirectory itself. Empty for the root, or
+                             // if unknown.
+  std::string file_system_type;
   // The values by which release 0.3.0 identified a file system.
   std::string legacy_id;
   std::string mount_point;

@@ -347,7 +347,7 @@ Status RunCluster(UpOptions options) {
   const fs::path key_path = options.data_directory / "admin.key";
   // No node adds a key that an earlier cluster in this directory has revoked.
   if (is_new_cluster &&
-      HasRevocationMarker(key_path, HashApiKey(ReadCredentialFile(key_path).value_or(""))))
+      FindRevocationMarker(key_path, HashApiKey(ReadCredentialFile(key_path).value_or(""))))
     fs::remove(key_path);
   SEQSPLIT_ASSIGN_OR_RETURN(const std::string api_key,
                             LoadOrGenerateCredential(key_path, GenerateApiKey));

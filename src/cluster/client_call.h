@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -89,6 +90,8 @@ struct ReadRecordCall {
   std::string idempotency_key;  // If set, its response is read in place of `response_id`.
   // The event then has only the header. That never changes, so any one copy suffices.
   bool is_header_only = false;
+  // The event then waits for as many copies as that of a StoreBlobCall.
+  bool requires_blob_commit = false;
 };
 
 // Stops generation and keeps every stored token. Event: RecordRead.
@@ -146,6 +149,7 @@ struct RegistryChange {
   std::vector<WriteRegistryCall> writes;
   // Every record of these principals is deleted, and they can never own another.
   std::vector<std::string> purged_principals;
+  bool is_expiry = false;  // The purge's markers get kExpiryPurgeValue.
   // Ordered changes are atomic and have one order in the cluster, and each is built from a registry
   // that has all earlier ones. Required for admin keys and roles, and for any other rule that two
   // concurrent changes could break together. A write under kRemovalKeyPrefix is always ordered.
@@ -193,6 +197,8 @@ struct ReadRegistryCall {
   // if that is set, or with kNotFound if `context_tags` name a deleted blob.
   AccessCheck check_access;
   std::vector<std::string> context_tags;
+  // Likewise. RegistryRead::marker_keys gets those that have a deletion marker.
+  std::vector<std::string> marker_keys;
 };
 
 // Event: StatusRead.
@@ -323,11 +329,13 @@ struct BatchMerged {
 struct RegistryRead {
   RegistryEntries entries;
   int64_t cluster_time_ms = 0;  // Set for a call with requires_lease and no requires_confirmation.
-  int64_t latest_peer_unix_s = 0;  // Likewise; see ClusterView::GetLatestPeerUnixS.
+  int64_t latest_peer_unix_s = 0;        // Likewise; see ClusterView::GetLatestPeerUnixS.
+  std::vector<std::string> marker_keys;  // See ReadRegistryCall.
 };
 
 struct AuditRead {
   RegistryEntries entries;
+  std::map<std::string, int64_t> cluster_times_ms;  // When each of `entries` was written, by key.
   std::vector<NodeId> member_nodes;
   bool is_first_storage_node = false;  // This node has the lowest ID of those that it reaches.
 };

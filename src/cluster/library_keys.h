@@ -23,8 +23,11 @@ inline constexpr const char* kObjectDeletionKeyPrefix = "library_deletion/";
 inline constexpr const char* kDamagedFileKeyPrefix = "library_log/damaged/";
 
 // The value of the deletion marker of one record of a blob. A store adds it to the blob's own
-// marker, which alone decides in a restore or a merge.
+// marker, which alone decides in a restore or a merge. The same holds for a record of an expired
+// matter.
 inline constexpr const char* kBlobRecordMarkerValue = "blob";
+// The value of the purge markers of a matter that has expired, and that no person has deleted.
+inline constexpr const char* kExpiryPurgeValue = "expiry";
 
 // A matter's ID is the principal of its conversations. True for that of its files too.
 inline bool IsMatterPrincipal(std::string_view principal) {

@@ -176,7 +176,11 @@ struct NodeCore::Components {
       return CallFailed{status.error()};
     if (session.HasDeletedBlob(call.context_tags))
       return CallFailed{{ErrorCode::kNotFound, "The file has been deleted."}};
-    return RegistryRead{read_registry(call.key_prefix)};
+    RegistryRead read{read_registry(call.key_prefix)};
+    for (const std::string& key : call.marker_keys) {
+      if (replication.HasDeletionMarker(key)) read.marker_keys.push_back(key);
+    }
+    return read;
   }
 
   void SaveUsage(CallId call_id) {
@@ -419,6 +423,10 @@ int64_t NodeCore::GetClusterTimeMs() const { return components_->replication.Get
 
 bool NodeCore::IsErasedOrExpired(const wire::RecordMetadata& record) const {
   return components_->replication.IsErasedOrExpired(record);
+}
+
+bool NodeCore::IsPurged(const std::string& principal) const {
+  return components_->replication.IsPurged(principal);
 }
 
 bool NodeCore::HasLease() const { return components_->replication.HasLease(); }

@@ -101,6 +101,7 @@ class NodeCore {
   int64_t GetClusterTimeMs() const;
 
   bool IsErasedOrExpired(const wire::RecordMetadata& record) const;
+  bool IsPurged(const std::string& principal) const;
 
   // True if this node may answer clients.
   bool HasLease() const;

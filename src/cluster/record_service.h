@@ -20,6 +20,8 @@ struct RecordOpened {
   std::vector<wire::Token> tokens;
   bool is_cancelled = false;
   bool is_failure = false;  // As in RecordRead.
+  // An earlier cluster or epoch created the record, so a merge can still bring a longer copy.
+  bool is_restored = false;
 };
 
 // The header and the first `token_count` tokens are now synced on two machines. Emitted once the

@@ -373,6 +373,10 @@ bool Replication::IsBlobDeleted(const std::string& owner_id, const std::string& 
   return components_->context.catalog.IsBlobDeleted(owner_id, blob_id);
 }
 
+bool Replication::HasDeletionMarker(const std::string& key) const {
+  return components_->context.catalog.Find(wire::CatalogEntry::DELETION, key) != nullptr;
+}
+
 bool Replication::IsPurged(const std::string& principal) const {
   return components_->context.catalog.IsPurged(principal);
 }

@@ -79,6 +79,7 @@ class Replication : public RecordService {
   bool IsErasedOrExpired(const wire::RecordMetadata& record) const;
   bool IsPurged(const std::string& principal) const;
   bool IsBlobDeleted(const std::string& owner_id, const std::string& blob_id) const;
+  bool HasDeletionMarker(const std::string& key) const;
   // These two return and clear what this node has learned since their last call.
   std::vector<std::string> TakeNewPurges();
   std::vector<wire::ContextErasure> TakeNewErasures();

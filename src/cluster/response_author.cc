@@ -1,6 +1,7 @@
 #include "cluster/response_author.h"
 
 #include <algorithm>
+#include <cctype>
 #include <optional>
 
 #include "cluster/current_key.h"
@@ -8,6 +9,13 @@
 #include "cluster/library_keys.h"
 
 namespace seqsplit {
+namespace {
+
+bool IsExpired(const ResponseAuthor& author, int64_t unix_ms) {
+  return author.expiry_unix_ms != 0 && unix_ms >= author.expiry_unix_ms;
+}
+
+}  // namespace
 
 ResponseAuthor ParseResponseAuthor(const wire::ResponseHeader& header) {
   ResponseAuthor author{.person_id = header.principal()};
@@ -23,6 +31,22 @@ ResponseAuthor ParseResponseAuthor(const wire::ResponseHeader& header) {
   return author;
 }
 
+// The hash of an inactive credential, which can become active again, is in upper case.
+bool IsCredentialErased(const RegistryReader& read_registry, const ResponseAuthor& author,
+                        int64_t unix_ms) {
+  if (author.credential_key.empty() || IsExpired(author, unix_ms)) return false;
+  const auto to_lower = [](unsigned char character) { return std::tolower(character); };
+  for (const auto& [registry_key, value] : read_registry(author.credential_key)) {
+    if (std::ranges::search(value, author.secret_hash, {}, to_lower, to_lower).empty()) continue;
+    // The revocation of a person's key leaves the slots of its credentials.
+    const auto slot = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+    const auto account_key = slot.find("account_key");
+    return account_key != slot.end() && account_key->is_string() &&
+           read_registry(account_key->get<std::string>()).empty();
+  }
+  return true;
+}
+
 bool IsAuthorRevoked(const RegistryReader& read_registry, const ResponseAuthor& author,
                      int64_t unix_ms) {
   const auto read_value = [&](const std::string& key) -> std::optional<std::string> {
@@ -31,7 +55,7 @@ bool IsAuthorRevoked(const RegistryReader& read_registry, const ResponseAuthor& 
     return std::move(entries.front().second);
   };
   if (read_value(FormatCurrentKeyRegistryKey(author.person_id)) == "") return true;
-  if (author.expiry_unix_ms != 0 && unix_ms >= author.expiry_unix_ms) return true;
+  if (IsExpired(author, unix_ms)) return true;
   if (!author.credential_key.empty() &&
       (!read_value(author.credential_key).value_or("").contains(author.secret_hash) ||
        read_value(kDirectoryConfigurationKey).value_or("").empty()))

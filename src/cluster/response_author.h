@@ -31,6 +31,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResponseAuthor, person_id, crede
 // A record of release 0.3.0 or earlier names only the person and their matter.
 ResponseAuthor ParseResponseAuthor(const wire::ResponseHeader& header);
 
+// True if the author used a session or program key that the registry no longer has, or whose
+// account's key it no longer has. False once the session has expired, because the person can
+// resume the response with their next one.
+bool IsCredentialErased(const RegistryReader& read_registry, const ResponseAuthor& author,
+                        int64_t unix_ms);
+
 // A rotation of the person's key is no revocation.
 bool IsAuthorRevoked(const RegistryReader& read_registry, const ResponseAuthor& author,
                      int64_t unix_ms);

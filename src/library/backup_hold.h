@@ -4,12 +4,16 @@
 // meanwhile. So each of its pages renews a registry entry, the hold, and no replaced file is erased
 // until that expires.
 
+#include <optional>
+
 #include "library/cluster_client.h"
 
 namespace seqsplit {
 
-// Fails with kConflict if the hold has expired since an earlier page.
-Status RenewBackupHold(ClusterClient& client, bool is_first_page);
+// Fails with kConflict if the hold has expired since an earlier page. Another backup can have
+// renewed it after that, which only `first_page_time_ms`, a cluster time, reveals.
+Status RenewBackupHold(ClusterClient& client, bool is_first_page,
+                       std::optional<int64_t> first_page_time_ms);
 
 bool HasBackupHold(const RegistryReader& read_registry, int64_t cluster_time_ms);
 

@@ -67,6 +67,14 @@ SharedHeader BuildHeader(const FileInfo& file, const json& api_metadata, std::st
   return header;
 }
 
+// The marker of a blob makes the write of its record fail with an error that names the record.
+Status WaitForRecordWrite(ClusterClient& client, std::future<ClientEvent> write) {
+  const Result<ClientEvent> event = client.WaitForEvent(std::move(write));
+  if (event) return {};
+  return event.error().code == ErrorCode::kNotFound ? MakeUnknownFileError()
+                                                    : std::unexpected(event.error());
+}
+
 // No change clears one of these fields. A node of release 0.3.0 omits them from a manifest that it
 // rewrites, and an update that overlaps a replacement lacks the successor.
 void InheritOmittedFields(std::vector<FileInfo>& manifests) {
@@ -93,7 +101,7 @@ Result<std::vector<std::string>> WriteBlobParts(ClusterClient& client, const Fil
   std::deque<std::future<ClientEvent>> pending_writes;
   while (!content.empty() || !pending_writes.empty()) {
     if (content.empty() || pending_writes.size() == kMaxPendingWriteCount) {
-      SEQSPLIT_RETURN_IF_ERROR(client.WaitForEvent(std::move(pending_writes.front())));
+      SEQSPLIT_RETURN_IF_ERROR(WaitForRecordWrite(client, std::move(pending_writes.front())));
       pending_writes.pop_front();
       continue;
     }
@@ -129,7 +137,7 @@ Status WriteManifest(ClusterClient& client, FileInfo& file) {
   api_metadata["prompt_time"]["prompt_key"] = kManifestListKey;
   api_metadata["earlier_turns"]["first_message_key"] = file.id;
   const SharedHeader header = BuildHeader(file, api_metadata, "");
-  SEQSPLIT_RETURN_IF_ERROR(client.RunCall<ChangeApplied>(StoreBlobCall{header}));
+  SEQSPLIT_RETURN_IF_ERROR(WaitForRecordWrite(client, client.StartCall(StoreBlobCall{header})));
   file.manifest_id = header->response_id();
   return {};
 }

@@ -1,8 +1,9 @@
 #pragma once
 
-// Release 0.3.0 erased the earlier version of an edited review or checklist with the marker of a
-// deletion. Such a marker is ambiguous if the inputs of a restore or a merge can lack the later
-// version. It then erases no object's last version, unless something else shows a deletion.
+// Release 0.3.0 erased the earlier version of an edited review, checklist or synced file with the
+// marker of a deletion. Such a marker is ambiguous if the inputs of a restore or a merge can lack
+// the later version. It then erases no object's last version, unless something else shows a
+// deletion.
 
 #include <span>
 
@@ -20,7 +21,18 @@ std::string FormatStepMarkerKey(const FileInfo& file);
 // object, and all its results.
 std::vector<const FileInfo*> SelectLastVersions(std::span<const FileInfo* const> files);
 
+// Returns the path of a file that `seqsplit sync` has stored, and otherwise an empty string.
+std::string GetSyncedPath(const FileInfo& file);
+
+// Returns the synced ones of `files` whose owner has no later file of the same directory with the
+// same path, or with the same bytes as after a move.
+std::vector<const FileInfo*> SelectLastSyncedVersions(std::span<const FileInfo* const> files);
+
 // Returns the warning for a last version that outlasts its marker, or an empty string for results.
 std::string FormatKeptObjectWarning(const FileInfo& file);
+
+// A move is a copy and a deletion, and a survivor can have only the deletion. Returns the warning
+// for a file that its marker erases.
+std::string FormatErasedFileWarning(const FileInfo& file);
 
 }  // namespace seqsplit

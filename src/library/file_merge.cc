@@ -6,6 +6,7 @@
 #include "cluster/merge/merge_rules.h"
 #include "library/backup_hold.h"
 #include "library/edit_markers.h"
+#include "library/replacement_cycles.h"
 
 namespace seqsplit {
 namespace {
@@ -22,9 +23,11 @@ std::set<std::string> ListMarkerOwners(const wire::MergeBatch& batch) {
 }
 
 // Returns the principal whose records `entry` erases, and the first restore version that it spares.
+// An expiry erases either all records or none; see BuildMergedEntries.
 std::optional<std::pair<std::string, int64_t>> ParseOwnerErasure(const wire::CatalogEntry& entry,
                                                                  int64_t restore_version) {
-  if (entry.kind() == wire::CatalogEntry::PURGE) return std::pair(entry.key(), restore_version + 1);
+  if (entry.kind() == wire::CatalogEntry::PURGE && entry.value() != kExpiryPurgeValue)
+    return std::pair(entry.key(), restore_version + 1);
   const auto conversation = ParseConversationKey(entry.key());
   if (!conversation || conversation->second != kAllRecordsHash) return std::nullopt;
   return std::pair(conversation->first, GetSettingVersionLimit(entry));
@@ -101,9 +104,19 @@ Status DeferReplacements(Library& library, wire::MergeBatch& batch) {
     SEQSPLIT_ASSIGN_OR_RETURN(auto manifests, ListAllManifests(library.GetClient(), owner_id, ""));
     std::set<std::string> blob_ids;
     for (const FileInfo& file : manifests) blob_ids.insert(file.blob_id);
-    for (const FileInfo& file : SelectLatestManifests(std::move(manifests))) {
+    const std::vector<FileInfo> files = SelectLatestManifests(std::move(manifests));
+    SuccessorGraph graph;  // Of blob IDs.
+    for (const FileInfo& file : files) {
       const auto successor = batch.successor_blob_ids().find(FormatBlobMarkerKey(file));
-      if (successor == batch.successor_blob_ids().end() || !blob_ids.contains(successor->second))
+      if (successor != batch.successor_blob_ids().end()) graph[file.blob_id] = {successor->second};
+    }
+    for (const auto& [id, obsolete] : table->obsolete_files)
+      graph[obsolete.file->blob_id] = {obsolete.successor_blob_id};
+    const std::set<std::string> cyclic_blob_ids = FindCyclicKeys(graph);
+    for (const FileInfo& file : files) {
+      const auto successor = batch.successor_blob_ids().find(FormatBlobMarkerKey(file));
+      if (successor == batch.successor_blob_ids().end() || !blob_ids.contains(successor->second) ||
+          (cyclic_blob_ids.contains(file.blob_id) && !table->IsObsolete(file)))
         continue;
       deferred_keys.insert(successor->first);
       if (table->IsObsolete(file)) continue;
@@ -142,18 +155,33 @@ Status DeleteBlobsOfErasedMatters(Library& library, const wire::MergeBatch& batc
   return {};
 }
 
-Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(Library& library,
-                                                          const wire::MergeBatch& batch) {
+Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(
+    Library& library, const wire::MergeBatch& batch,
+    std::vector<std::string>& erased_file_warnings) {
   std::vector<FileInfo> deleted_files;
   if (!batch.has_ambiguous_markers()) return deleted_files;
   std::set<std::string> keys;
-  for (const wire::CatalogEntry& entry : batch.entries()) keys.insert(entry.key());
+  std::set<std::string> unflagged_keys;
+  for (const wire::CatalogEntry& entry : batch.entries()) {
+    keys.insert(entry.key());
+    if (!HasNoSuccessorFlag(entry)) unflagged_keys.insert(entry.key());
+  }
   for (const std::string& owner_id : ListMarkerOwners(batch)) {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
     std::vector<const FileInfo*> files;
     for (const auto& [id, file] : table->internal_files) files.push_back(file.get());
     for (const FileInfo* file : SelectLastVersions(files)) {
       if (keys.contains(FormatBlobMarkerKey(*file))) deleted_files.push_back(*file);
+    }
+    files.clear();
+    for (const auto& [id, file] : table->files) {
+      files.push_back(file.get());
+      const std::string key = FormatBlobMarkerKey(*file);
+      if (keys.contains(key) && (!unflagged_keys.contains(key) || GetSyncedPath(*file).empty()))
+        erased_file_warnings.push_back(FormatErasedFileWarning(*file));
+    }
+    for (const FileInfo* file : SelectLastSyncedVersions(files)) {
+      if (unflagged_keys.contains(FormatBlobMarkerKey(*file))) deleted_files.push_back(*file);
     }
   }
   return deleted_files;

@@ -24,7 +24,9 @@ Status DeferReplacements(Library& library, wire::MergeBatch& batch);
 Status DeleteBlobsOfErasedMatters(Library& library, const wire::MergeBatch& batch);
 
 // Returns the last versions that the batch's ambiguous markers would erase; see edit_markers.h.
-Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(Library& library,
-                                                          const wire::MergeBatch& batch);
+// `erased_file_warnings` receives a warning for each other ordinary file that they erase.
+Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(
+    Library& library, const wire::MergeBatch& batch,
+    std::vector<std::string>& erased_file_warnings);
 
 }  // namespace seqsplit

@@ -2,8 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <thread>
 
+#include "cluster/listed_metadata.h"
+#include "cluster/merge/merge_rules.h"
+#include "cluster/replication/deletion_markers.h"
+#include "library/backup_hold.h"
 #include "library/blob_records.h"
 #include "library/object_deletions.h"
 
@@ -23,13 +28,51 @@ bool IsReloadFaster(size_t changed_file_count, size_t file_count) {
   return changed_file_count > 4 + file_count / 20;
 }
 
+// Concurrent lists keep a node with a long round trip from falling behind the other nodes' changes.
+Result<std::vector<ManifestList>> ListManifestsConcurrently(ClusterClient& client,
+                                                            const std::string& owner_id,
+                                                            const std::set<std::string>& file_ids) {
+  constexpr size_t kMaxConcurrentListCount = 16;
+  std::vector<ManifestList> lists;
+  for (auto file_id = file_ids.begin(); file_id != file_ids.end();) {
+    std::vector<std::future<Result<ManifestList>>> results;
+    for (; file_id != file_ids.end() && results.size() < kMaxConcurrentListCount; ++file_id) {
+      results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async,
+                                   ListManifests, std::ref(client), owner_id, *file_id));
+    }
+    for (std::future<Result<ManifestList>>& result : results) {
+      SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, result.get());
+      lists.push_back(std::move(list));
+    }
+  }
+  return lists;
+}
+
+// Removes the files that have the marker of a replacement whose erasure is deferred. An incomplete
+// list can lack the manifest that states the replacement, or that of the successor.
+Status RemoveReplacedFiles(ClusterClient& client, const std::string& owner_id, FilesById& files) {
+  constexpr size_t kMaxKeyCountPerCall = 1024;  // A call occupies the core's thread.
+  const std::string principal = owner_id + std::string(kDeferredMarkerPrincipalSuffix);
+  std::map<std::string, std::string> file_ids;  // By marker key.
+  for (const auto& [id, file] : files)
+    file_ids[FormatConversationKey(principal, HashConversation(file->blob_id))] = id;
+  for (auto entry = file_ids.begin(); entry != file_ids.end();) {
+    ReadRegistryCall call{.key_prefix = kRestoreKeyPrefix, .requires_lease = false};
+    for (; entry != file_ids.end() && call.marker_keys.size() < kMaxKeyCountPerCall; ++entry)
+      call.marker_keys.push_back(entry->first);
+    SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read, client.RunCall<RegistryRead>(call));
+    for (const std::string& key : read.marker_keys) files.erase(file_ids.at(key));
+  }
+  return {};
+}
+
 // Maps the ID of each replaced blob to that of its successor.
 using BlobSuccessors = std::map<std::string_view, std::string_view>;
 
-Result<std::shared_ptr<const FileTable>> BuildTable(const RegistryReader& read_registry,
-                                                    const std::string& owner_id,
-                                                    const FileTables::BlobManifests& manifests,
-                                                    const BlobSuccessors& successors) {
+Result<std::shared_ptr<FileTable>> BuildTable(const RegistryReader& read_registry,
+                                              const std::string& owner_id,
+                                              const FileTables::BlobManifests& manifests,
+                                              const BlobSuccessors& successors) {
   const RegistryEntries deletions = read_registry(FormatOwnerDeletionPrefix(owner_id));
   const RegistryEntries damaged_blob_ids = read_registry(FormatDamagedFileKey(owner_id, ""));
   auto table = std::make_shared<FileTable>();
@@ -105,7 +148,7 @@ void FileTables::ApplyChangeLog(const std::vector<FileLogLine>& previous,
     if (const std::optional<int64_t> unix_ms = ParseListTime(*line))
       RecordDeletedFile(line->owner_id, line->file_id, *unix_ms);
     if (const auto owner = owners_.find(line->owner_id); owner != owners_.end())
-      owner->second->changed_file_ids.insert(line->file_id);
+      owner->second->changed_blob_ids[line->file_id].insert(line->blob_id);
   }
   if (!has_unknown_changes) return;
   for (const auto& [owner_id, state] : owners_) state->needs_reload = true;
@@ -120,7 +163,7 @@ bool FileTables::ApplyUnfinishedWrites(const std::vector<FileLogLine>& writes) {
         previous_ages_s[line.change_id] + 1;
     const auto owner = owners_.find(line.owner_id);
     if (age_s == 1 || !std::has_single_bit(age_s) || owner == owners_.end()) continue;
-    owner->second->changed_file_ids.insert(line.file_id);
+    owner->second->changed_blob_ids[line.file_id].insert(line.blob_id);
     has_changed = true;
   }
   return has_changed;
@@ -128,12 +171,13 @@ bool FileTables::ApplyUnfinishedWrites(const std::vector<FileLogLine>& writes) {
 
 Result<ReachableFiles> FileTables::ListChangedFiles(const std::string& owner_id,
                                                     const std::set<std::string>& file_ids,
-                                                    BlobManifests& manifests) {
-  ReachableFiles files;
-  for (const std::string& file_id : file_ids) {
-    SEQSPLIT_ASSIGN_OR_RETURN(ManifestList list, ListManifests(client_, owner_id, file_id));
+                                                    bool is_complete, BlobManifests& manifests) {
+  ReachableFiles files{.is_complete = is_complete};
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<ManifestList> lists,
+                            ListManifestsConcurrently(client_, owner_id, file_ids));
+  for (const std::string& file_id : file_ids) manifests.erase(file_id);
+  for (ManifestList& list : lists) {
     files.is_complete &= list.is_complete;
-    manifests.erase(file_id);
     const std::scoped_lock lock(mutex_);
     for (FileInfo& manifest : SelectLatestManifests(std::move(list.manifests))) {
       // A log line can arrive before the marker of its deletion, and causes no second list.
@@ -159,10 +203,13 @@ Result<ReachableFiles> FileTables::ListChangedFiles(const std::string& owner_id,
     if (!is_deleted && !deleted_blob_ids_.contains(std::string(successor_id)))
       std::erase_if(successors, [&](const auto& entry) { return entry.second == successor_id; });
   }
-  SEQSPLIT_ASSIGN_OR_RETURN(files.table,
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::shared_ptr<FileTable> table,
                             client_.QueryRegistry([&](const RegistryReader& read_registry) {
                               return BuildTable(read_registry, owner_id, manifests, successors);
                             }));
+  if (!files.is_complete)
+    SEQSPLIT_RETURN_IF_ERROR(RemoveReplacedFiles(client_, owner_id, table->files));
+  files.table = table;
   return files;
 }
 
@@ -179,8 +226,12 @@ Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
   for (int pass_count = 1;; ++pass_count) {
     SEQSPLIT_ASSIGN_OR_RETURN(const bool can_lack_successors,
                               UpdateTable(owner_id, *state, /*is_first_pass=*/pass_count == 1));
-    if (!can_lack_successors || pass_count == kMaxPassCount) break;
+    if (!can_lack_successors) break;
     SEQSPLIT_RETURN_IF_ERROR(ApplyChangeLogs());
+    if (pass_count == kMaxPassCount) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "The files changed during each attempt to list them; repeat the request.");
+    }
   }
   lock.lock();
   return state->files;
@@ -189,25 +240,38 @@ Result<ReachableFiles> FileTables::LoadTable(const std::string& owner_id) {
 Result<bool> FileTables::UpdateTable(const std::string& owner_id, OwnerState& state,
                                      bool is_first_pass) {
   std::unique_lock lock(mutex_);
-  std::set<std::string> file_ids = std::exchange(state.changed_file_ids, {});
+  std::set<std::string> file_ids;
+  std::set<std::string> expected_blob_ids;
+  for (auto& [file_id, blob_ids] : std::exchange(state.changed_blob_ids, {})) {
+    file_ids.insert(file_id);
+    expected_blob_ids.merge(blob_ids);
+    const auto [first, last] = state.manifests.equal_range(file_id);
+    for (const auto& [id, file] : std::ranges::subrange(first, last))
+      expected_blob_ids.insert(file->blob_id);
+  }
+  // The successor of a blob whose deletion is known has a log line in this pass or an earlier one.
+  // The logs of the first pass can be from a catalog that was still being brought up to date.
+  std::erase_if(expected_blob_ids, [&](const std::string& blob_id) {
+    return blob_id == kAnyLoggedId || (!is_first_pass && deleted_blob_ids_.contains(blob_id));
+  });
   const bool reloads = std::exchange(state.needs_reload, false) ||
                        (is_first_pass && (IsReloadFaster(file_ids.size(), state.manifests.size()) ||
                                           state.IsOutdated()));
   if (!reloads && file_ids.empty()) return false;
+  const bool is_complete = reloads || state.files.is_complete;
   lock.unlock();
 
   if (reloads) {
     file_ids = {""};
     state.manifests.clear();
   }
-  Result<ReachableFiles> files = ListChangedFiles(owner_id, file_ids, state.manifests);
+  Result<ReachableFiles> files = ListChangedFiles(owner_id, file_ids, is_complete, state.manifests);
   lock.lock();
   if (!files) {
     state.needs_reload = true;
     return std::unexpected(files.error());
   }
   if (reloads) state.reload_time = Clock::now();
-  files->is_complete &= reloads || state.files.is_complete;
   if (files->is_complete) {
     state.incomplete_since_time.reset();
   } else if (!state.incomplete_since_time) {
@@ -215,8 +279,9 @@ Result<bool> FileTables::UpdateTable(const std::string& owner_id, OwnerState& st
   }
   if (state.files.table) RecordDeletedFiles(*state.files.table, *files->table);
   state.files = *files;
-  return std::ranges::any_of(file_ids,
-                             [&](const std::string& id) { return !state.manifests.contains(id); });
+  if (reloads) return true;
+  for (const auto& [id, file] : state.manifests) expected_blob_ids.erase(file->blob_id);
+  return !expected_blob_ids.empty();
 }
 
 void FileTables::RecordDeletedFile(const std::string& owner_id, const std::string& file_id,

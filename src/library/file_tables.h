@@ -28,7 +28,8 @@ class FileTables {
   // every second with the other nodes' logged writes. Returns true if a table is now outdated.
   bool ApplyUnfinishedWrites(const std::vector<FileLogLine>& writes);
 
-  // The result has the changes up to the latest ApplyChangeLogs.
+  // The result has the changes up to the latest ApplyChangeLogs. Fails with kUnavailable if every
+  // attempt overlaps the replacement of a version that it lists.
   Result<ReachableFiles> LoadTable(const std::string& owner_id);
 
   // Fails with kUnavailable instead of returning an incomplete table.
@@ -58,7 +59,7 @@ class FileTables {
     BlobManifests manifests;  // `load_mutex` guards it.
     ReachableFiles files;
     std::optional<Clock::time_point> incomplete_since_time;
-    std::set<std::string> changed_file_ids;
+    std::map<std::string, std::set<std::string>> changed_blob_ids;  // By file ID.
     bool needs_reload = true;
     Clock::time_point reload_time;
 
@@ -69,11 +70,13 @@ class FileTables {
                       const std::vector<FileLogLine>& log);
   void RecordDeletedFile(const std::string& owner_id, const std::string& file_id, int64_t unix_ms);
   void RecordDeletedFiles(const FileTable& previous, const FileTable& current);
-  // Needs `state.load_mutex`. Returns true if it has listed all files, or one that is gone.
+  // Needs `state.load_mutex`. Returns true if it has listed all files, or misses a blob whose
+  // deletion it did not know at its start.
   Result<bool> UpdateTable(const std::string& owner_id, OwnerState& state, bool is_first_pass);
-  // Lists the files with `file_ids` again, or adds all files for an empty ID.
+  // Lists the files with `file_ids` again, or adds all files for an empty ID. `is_complete` is
+  // false if the list of the other `manifests` was incomplete.
   Result<ReachableFiles> ListChangedFiles(const std::string& owner_id,
-                                          const std::set<std::string>& file_ids,
+                                          const std::set<std::string>& file_ids, bool is_complete,
                                           BlobManifests& manifests);
 
   ClusterClient& client_;

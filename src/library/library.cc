@@ -308,9 +308,18 @@ Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string&
   };
   SEQSPLIT_ASSIGN_OR_RETURN(const bool has_changed, apply_change());
   if (!has_changed) {
-    // The announcement still confirms the change of an earlier attempt.
-    SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, file, [] { return Status(); }));
-    return file;
+    // This confirms the change of an earlier attempt, whose manifest can be on one machine only.
+    const Result<RecordRead> read =
+        client_.RunCall<RecordRead>(ReadRecordCall{.response_id = file.manifest_id,
+                                                   .principal = GetBlobPrincipal(owner_id),
+                                                   .requires_blob_commit = true});
+    if (read) {
+      SEQSPLIT_RETURN_IF_ERROR(writer_.WriteFile(user, file, [] { return Status(); }));
+      return file;
+    }
+    // A manifest that is erased or lost since the list is written again, unless its file is gone.
+    if (read.error().code != ErrorCode::kNotFound)
+      return std::unexpected(MarkUnconfirmed(std::unexpected(read.error())).error());
   }
   const auto write_manifest = [&](int64_t revision) -> Status {
     SEQSPLIT_RETURN_IF_ERROR(apply_change());
@@ -376,8 +385,10 @@ Status Library::EraseExpiredMatters(const std::vector<MatterEntry>& matters) {
     SEQSPLIT_RETURN_IF_ERROR(client_.ChangeRegistry(
         nullptr, [time, id = listed.id](const RegistryReader& read_registry) {
           const Result<MatterEntry> matter = FindMatter(read_registry, id);
-          return matter && IsMatterExpired(*matter, time) ? BuildMatterErasure(id)
-                                                          : RegistryChange();
+          if (!matter || !IsMatterExpired(*matter, time)) return RegistryChange();
+          RegistryChange change = BuildMatterErasure(id);
+          change.is_expiry = true;
+          return change;
         }));
   }
   return {};

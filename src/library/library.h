@@ -7,6 +7,7 @@
 #include "library/file_tables.h"
 #include "library/file_writer.h"
 #include "library/matter_registry.h"
+#include "library/removal_queue.h"
 #include "library/revision_allocator.h"
 
 namespace seqsplit {
@@ -107,9 +108,10 @@ class Library final : public LibraryReader {
                      const DeletionHook& before_deletion = {});
 
   // Makes the blobs of `files`, which are of one file, obsolete by a manifest of their own, so that
-  // no change of the successor can undo that.
+  // no change of the successor can undo that. If `successor` is given, it fails with kConflict
+  // unless that is still current. A merge gives none, because it repeats a past replacement.
   Status ReplaceBlobs(const LibraryUser& user, const std::vector<FileInfo>& files,
-                      const std::string& successor_blob_id);
+                      const std::string& successor_blob_id, const FileInfo* successor = nullptr);
 
   // Deletes the objects of the internal `files` with all their versions; see object_deletions.h.
   Status DeleteObjects(const LibraryUser& user, const std::string& owner_id,
@@ -128,6 +130,7 @@ class Library final : public LibraryReader {
   Result<int64_t> ReadRestoreVersion();  // 0 if no restore created this cluster.
   ClusterClient& GetClient() { return client_; }
   RevisionAllocator& GetRevisionAllocator() { return revisions_; }
+  RemovalQueue& GetRemovalQueue() { return removals_; }
 
  private:
   Status PrepareWrite(const LibraryUser& user, const std::string& owner_id);
@@ -156,6 +159,7 @@ class Library final : public LibraryReader {
   FileTables tables_{client_};
   FileWriter writer_;
   RevisionAllocator revisions_;
+  RemovalQueue removals_;
   std::mutex listener_mutex_;
   std::list<std::function<void()>> listeners_;
   std::jthread maintenance_thread_;

@@ -5,6 +5,7 @@
 #include "base/wall_clock.h"
 #include "cluster/merge/merge_rules.h"
 #include "library/backup_hold.h"
+#include "library/blob_replacement.h"
 #include "library/library.h"
 #include "library/object_deletions.h"
 
@@ -31,6 +32,10 @@ void AppendPredecessors(const FileTable& table, std::vector<FileInfo>& files) {
 
 RegistryChange BuildFileContextErasure(const std::string& owner_id, const std::string& file_id) {
   return {.erased_context_tags = {ListContextTags({.id = file_id, .owner_id = owner_id}).back()}};
+}
+
+std::unexpected<Error> MakeMissingSuccessorError(const std::string& file_id) {
+  return MakeError(ErrorCode::kConflict, "The file that replaces {} does not exist here.", file_id);
 }
 
 }  // namespace
@@ -97,6 +102,7 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
     files.push_back({.id = file_id});
   }
   SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
+  removals_.AddOwner(owner_id);
   return is_found ? Status() : MakeUnknownFileError();
 }
 
@@ -124,12 +130,9 @@ Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& ow
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
   if (!table->files.contains(file_id))
     return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
-  const auto make_conflict_error = [&] {
-    return MakeError(ErrorCode::kConflict, "The file that replaces {} does not exist here.",
-                     file_id);
-  };
   const auto found = table->files.find(successor_id);
-  if (found == table->files.end() || successor_id == file_id) return make_conflict_error();
+  if (found == table->files.end() || successor_id == file_id)
+    return MakeMissingSuccessorError(file_id);
   SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListCurrentBlobs(*table, owner_id, file_id));
   if (files.empty()) return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
   const FileInfo& replaced = files.back();
@@ -140,30 +143,41 @@ Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& ow
       file.first_version_id = GetFirstVersionId(replaced);
     return Status();
   });
-  if (!successor && successor.error().code == ErrorCode::kNotFound) return make_conflict_error();
+  if (!successor && successor.error().code == ErrorCode::kNotFound)
+    return MakeMissingSuccessorError(file_id);
   SEQSPLIT_RETURN_IF_ERROR(successor);
+  // UpdateFile also returns a blob that has been replaced since `table` was read.
+  if (!successor->successor_blob_id.empty() &&
+      successor->successor_blob_id != found->second->successor_blob_id)
+    return MakeMissingSuccessorError(file_id);
   for (const FileInfo& file : unfinished_files) {
     if (std::ranges::count(files, file.blob_id, &FileInfo::blob_id) == 0 &&
         !table->IsObsolete(file))
       SEQSPLIT_RETURN_IF_ERROR(DeleteBlob(user, file));
   }
-  return ReplaceBlobs(user, files, successor->blob_id);
+  return ReplaceBlobs(user, files, successor->blob_id, &*successor);
 }
 
 Status Library::ReplaceBlobs(const LibraryUser& user, const std::vector<FileInfo>& files,
-                             const std::string& successor_blob_id) {
+                             const std::string& successor_blob_id, const FileInfo* successor) {
   const FileInfo& latest = files.back();
   const std::string& owner_id = latest.owner_id;
   for (FileInfo file : files) {
     file.successor_blob_id = successor_blob_id;
     ++file.revision;
-    const Status status =
-        writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
+    bool is_replaced = true;
+    Status status = writer_.WriteFile(user, file, [&]() -> Status {
+      if (successor == nullptr) return WriteManifest(client_, file);
+      SEQSPLIT_ASSIGN_OR_RETURN(is_replaced, WriteReplacement(client_, file, *successor));
+      return {};
+    });
+    if (status && !is_replaced) status = MakeMissingSuccessorError(file.id);
     if (status) continue;
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
                               IsBlobDeleted(client_, owner_id, file.blob_id));
     if (!is_deleted) return status;
   }
+  removals_.AddOwner(owner_id);
   std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
   RegistryChange change = BuildFileContextErasure(owner_id, latest.id);
   for (const FileInfo& file : files) {
@@ -187,13 +201,17 @@ Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_
   SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
   int64_t unix_ms = ReadWallClockMs();
   for (const FileInfo& file : files) unix_ms = std::max(unix_ms, file.created_unix_ms);
+  // A version that a backup holds can be of another incarnation, and would become current again.
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
+  std::vector<FileInfo> versions = files;
+  AppendPredecessors(*table, versions);
   RegistryChange change;
-  for (const FileInfo& file : files) {
+  for (const FileInfo& file : versions) {
     WriteRegistryCall write = BuildObjectDeletion(file, restore_version, unix_ms);
     if (std::ranges::count(change.writes, write.key, &WriteRegistryCall::key) == 0)
       change.writes.push_back(std::move(write));
   }
-  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
+  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, versions, std::move(change)));
   std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
   return {};
 }

@@ -185,6 +185,35 @@ Status RevisionAllocator::CheckCreationIsOpen(const std::string& owner_id,
   });
 }
 
+Status RevisionAllocator::WaitForLockRelease(const std::string& owner_id,
+                                             const std::string& lock_name) {
+  const std::string key = kRevisionKeyPrefix + owner_id;
+  const std::string lock_key = ComputeDigest(lock_name);
+  // A read of this node's registry can lack the latest lock, and an ordered change cannot.
+  SEQSPLIT_ASSIGN_OR_RETURN(const OwnerEntry initial, ChangeEntry(owner_id, [](OwnerEntry& entry) {
+                              entry.RaiseRevision(0);
+                              return Status();
+                            }));
+  if (!initial.locks.contains(lock_key)) return {};
+  const Lock& held = initial.locks.at(lock_key);
+  auto next_status_time = std::chrono::steady_clock::now() + kStatusInterval;
+  for (const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
+       std::chrono::steady_clock::now() < deadline;
+       std::this_thread::sleep_for(kLockPollInterval)) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
+                              client_.RunCall<RegistryRead>(ReadRegistryCall{key}));
+    const OwnerEntry known = OwnerEntry::ParseValue(FindExactValue(read.entries, key));
+    if (!known.IsLocked(lock_key, read.cluster_time_ms) ||
+        known.locks.at(lock_key).revision != held.revision)
+      return {};
+    if (std::chrono::steady_clock::now() < next_status_time) continue;
+    next_status_time += kStatusInterval;
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_abandoned, IsNodeMissing(held.node_id));
+    if (is_abandoned) return {};
+  }
+  return MakeWaitTimeoutError();
+}
+
 Status RevisionAllocator::ReleaseLocksOfEarlierProcesses() {
   SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
                             client_.RunCall<RegistryRead>(ReadRegistryCall{kRevisionKeyPrefix}));

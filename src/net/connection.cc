@@ -9,6 +9,7 @@
 
 #include "base/worker_id.h"
 #include "net/certificate.h"
+#include "net/secret_check.h"
 #include "net/socket_options.h"
 
 namespace seqsplit {
@@ -101,6 +102,9 @@ void Connection::ThrowRejection(const std::string& address, const std::string& p
       throw ReportedRejectionError(message, PeerEvent::kRemovalReported);
     if (peer_hello_.is_exclusion())
       throw ReportedRejectionError(message, PeerEvent::kExclusionReported);
+  }
+  if (peer_hello_.is_exclusion() && trust.member_keys.empty()) {
+    throw RejectionError(message + ". " + kRejoinAdvice);
   }
   throw RejectionError(message);
 }

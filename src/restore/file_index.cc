@@ -8,6 +8,7 @@
 #include "library/blob_records.h"
 #include "library/edit_markers.h"
 #include "library/object_deletions.h"
+#include "library/replacement_cycles.h"
 
 namespace seqsplit {
 
@@ -19,7 +20,8 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
   header.ParseFromString(record.header());
   const std::optional<FileInfo> file =
       header.blob_part().empty() ? ParseManifest(header.api_metadata()) : std::nullopt;
-  records_[metadata.response_id()] = {&blob, file.has_value()};
+  records_[metadata.response_id()] = {&blob, file.has_value(),
+                                      file && !file->successor_blob_id.empty()};
   if (!file) return;
   const std::string owner_id = GetPrincipalOwner(metadata.principal());
   // A file's first manifest precedes its link to an earlier version.
@@ -29,11 +31,18 @@ void FileIndex::AddRecord(const wire::RecordCopy& record) {
                                               HashConversation(GetFirstVersionId(*file)));
   }
   blob.blob_id = file->blob_id;
+  blob.id = file->id;
+  blob.name = file->name;
   if (IsInternalPurpose(file->purpose)) {
     blob.internal_file = std::make_unique<FileInfo>(*file);
     blob.internal_file->owner_id = owner_id;
   } else if (IsMatterPrincipal(owner_id)) {
     blob.file_id = file->id;
+    const bool is_latest = !blob.synced_file || blob.synced_file->revision < file->revision;
+    if (is_latest && !GetSyncedPath(*file).empty()) {
+      blob.synced_file = std::make_unique<FileInfo>(*file);
+      blob.synced_file->owner_id = owner_id;
+    }
   }
   // Every manifest of a blob has the same parts.
   blob.description =
@@ -60,26 +69,52 @@ void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries, int64_t 
     } else {
       blob.is_deleted = true;
       blob.has_certain_marker |= entry.version() <= complete_time_ms;
+      blob.has_no_successor_flag |= HasNoSuccessorFlag(entry);
     }
   }
 }
 
 std::vector<std::string> FileIndex::KeepLastVersions() {
-  std::vector<const FileInfo*> files;
+  SuccessorGraph graph;
+  for (const auto& [key, blob] : blobs_) {
+    if (!blob.is_deleted && !blob.successor_keys.empty()) graph[key] = blob.successor_keys;
+  }
+  std::set<std::string> cyclic_keys = FindCyclicKeys(graph);
+  // A cycle that leads to a further version has that as its result.
+  const auto is_result = [&](const std::string& key) {
+    return !cyclic_keys.contains(key) && (blobs_[key].is_deleted || IsWhole(blobs_[key]));
+  };
+  for (const std::string& key : cyclic_keys) {
+    if (std::ranges::any_of(graph[key], is_result)) graph.erase(key);
+  }
+  cyclic_keys = FindCyclicKeys(graph);
+  for (const std::string& key : cyclic_keys) {
+    blobs_[key].is_on_cycle = true;
+    std::erase_if(blobs_[key].successor_keys,
+                  [&](const std::string& successor) { return cyclic_keys.contains(successor); });
+  }
+  std::vector<const FileInfo*> internal_files;
+  std::vector<const FileInfo*> synced_files;
   for (auto& [key, blob] : blobs_) {
-    if (blob.internal_file && IsWhole(blob)) files.push_back(blob.internal_file.get());
+    if (blob.internal_file && IsWhole(blob)) internal_files.push_back(blob.internal_file.get());
+    if (blob.synced_file && IsWhole(blob)) synced_files.push_back(blob.synced_file.get());
   }
   std::vector<std::string> warnings;
-  for (const FileInfo* file : SelectLastVersions(files)) {
-    Blob& blob = blobs_[FormatBlobMarkerKey(*file)];
-    if (!blob.is_deleted || blob.has_certain_marker ||
-        deletion_keys_.contains(FormatStepMarkerKey(*file)) ||
-        deletion_keys_.contains(FormatObjectDeletionPrefix(*file)))
-      continue;
+  const auto keep_file = [&](const FileInfo& file) {
+    Blob& blob = blobs_[FormatBlobMarkerKey(file)];
+    if (!blob.is_deleted || blob.has_certain_marker) return;
     blob.is_deleted = false;
     blob.is_marker_ignored = true;
-    if (std::string warning = FormatKeptObjectWarning(*file); !warning.empty())
+    if (std::string warning = FormatKeptObjectWarning(file); !warning.empty())
       warnings.push_back(std::move(warning));
+  };
+  for (const FileInfo* file : SelectLastVersions(internal_files)) {
+    if (!deletion_keys_.contains(FormatStepMarkerKey(*file)) &&
+        !deletion_keys_.contains(FormatObjectDeletionPrefix(*file)))
+      keep_file(*file);
+  }
+  for (const FileInfo* file : SelectLastSyncedVersions(synced_files)) {
+    if (!blobs_[FormatBlobMarkerKey(*file)].has_no_successor_flag) keep_file(*file);
   }
   return warnings;
 }
@@ -119,8 +154,25 @@ std::set<std::string> FileIndex::ListLostVersionWarnings(
     const std::string owner_id = GetPrincipalOwner(ParseConversationKey(entry.key()).value().first);
     warnings.insert(fmt::format(
         "Warning: the archive can lack {}, which was edited or deleted during a backup with "
-        "release 0.3.0. Restore or merge it together with another archive.",
+        "release 0.3.0. Restore it together with another archive; a later merge cannot add that.",
         blob.description.empty() ? "a file, table or checklist of " + owner_id : blob.description));
+  }
+  return warnings;
+}
+
+std::set<std::string> FileIndex::ListErasedFileWarnings(
+    std::span<const wire::CatalogEntry> entries) {
+  std::set<std::string> warnings;
+  for (const wire::CatalogEntry& entry : entries) {
+    if (!IsBlobMarker(entry)) continue;
+    Blob& blob = blobs_.at(entry.key());
+    // An unflagged marker erases a synced file only if the inputs have its later version.
+    if (!blob.is_deleted || blob.has_certain_marker || blob.internal_file || !IsWhole(blob) ||
+        (blob.synced_file && !blob.has_no_successor_flag))
+      continue;
+    const std::string owner_id = GetPrincipalOwner(ParseConversationKey(entry.key()).value().first);
+    warnings.insert(
+        FormatErasedFileWarning({.id = blob.id, .owner_id = owner_id, .name = blob.name}));
   }
   return warnings;
 }
@@ -159,16 +211,23 @@ void FileIndex::MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_
 
 bool FileIndex::IsAmbiguous(const Blob& blob) {
   return blob.is_deleted && !blob.has_certain_marker &&
-         (blob.description.empty() || (blob.internal_file && blob.is_whole != true));
+         (blob.description.empty() ||
+          ((blob.internal_file || blob.synced_file) && blob.is_whole != true));
+}
+
+bool FileIndex::HasAllRecords(const std::string& marker_key) const {
+  const auto blob = blobs_.find(marker_key);
+  return blob != blobs_.end() && HasAllRecords(blob->second);
+}
+
+bool FileIndex::HasAllRecords(const Blob& blob) const {
+  return !blob.description.empty() &&
+         std::ranges::all_of(blob.part_ids,
+                             [&](const std::string& id) { return records_.contains(id); });
 }
 
 bool FileIndex::IsWhole(Blob& blob) const {
-  if (!blob.is_whole) {
-    blob.is_whole =
-        !blob.description.empty() && std::ranges::all_of(blob.part_ids, [&](const std::string& id) {
-          return records_.contains(id);
-        });
-  }
+  if (!blob.is_whole) blob.is_whole = HasAllRecords(blob);
   return *blob.is_whole;
 }
 
@@ -223,7 +282,8 @@ FileIndex::RecordRole FileIndex::ClassifyRecord(const std::string& response_id) 
   if (record == records_.end()) return RecordRole::kOrdinary;
   Blob& blob = *record->second.blob;
   if (blob.is_deleted) return IsAmbiguous(blob) ? RecordRole::kReplaced : RecordRole::kOrdinary;
-  if (IsReplaced(blob)) return RecordRole::kReplaced;
+  if (IsReplaced(blob) || (blob.is_on_cycle && record->second.names_successor))
+    return RecordRole::kReplaced;
   if (!IsWhole(blob)) return RecordRole::kPartial;
   return record->second.is_manifest ? RecordRole::kManifest : RecordRole::kOrdinary;
 }

@@ -32,11 +32,16 @@ class FileIndex {
   void AddEntries(std::span<const wire::CatalogEntry> entries,
                   int64_t complete_time_ms = INT64_MAX);
 
+  // True if AddRecord has received a manifest and all parts of the blob with `marker_key`. Further
+  // calls of AddRecord can follow.
+  bool HasAllRecords(const std::string& marker_key) const;
+
   // Call it after AddRecord, for each input that has the record.
   void AddHolder(const std::string& response_id, size_t input_index);
 
-  // Call these three after all calls of the above, in this order. The first ignores the ambiguous
-  // markers of last versions, and returns the warnings. The third takes each input's `entries`.
+  // Call these three after all calls of the above, in this order. The first ignores cyclic
+  // replacements and the ambiguous markers of last versions, and returns the warnings. The third
+  // takes each input's `entries`.
   std::vector<std::string> KeepLastVersions();
   void GroupVersions();
   void MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index);
@@ -47,6 +52,10 @@ class FileIndex {
   std::set<std::string> ListLostVersionWarnings(const wire::ArchivedCluster& cluster,
                                                 std::span<const wire::CatalogEntry> entries,
                                                 size_t input_index);
+
+  // Returns a warning for each whole, ordinary file that an uncertain marker in `entries` erases.
+  // Call it after KeepLastVersions.
+  std::set<std::string> ListErasedFileWarnings(std::span<const wire::CatalogEntry> entries);
 
   RecordRole ClassifyRecord(const std::string& response_id);
 
@@ -75,7 +84,10 @@ class FileIndex {
     std::string identity_key;  // Of a replaced blob, it becomes that of its successor.
     std::string file_id;       // Of an ordinary file of a matter.
     std::string blob_id;
+    std::string id;  // These two are as in FileInfo.
+    std::string name;
     std::unique_ptr<FileInfo> internal_file;
+    std::unique_ptr<FileInfo> synced_file;
     std::vector<std::string> part_ids;
     Blob* successor =
         nullptr;  // Of a replaced blob. After GroupVersions, the last one of its chain.
@@ -83,16 +95,20 @@ class FileIndex {
     std::set<size_t> input_indices;  // Of the inputs with a manifest.
     bool is_deleted = false;
     bool has_certain_marker = false;
+    bool has_no_successor_flag = false;
     bool is_marker_ignored = false;
+    bool is_on_cycle = false;      // Of replacements.
     std::optional<bool> is_whole;  // These two are computed at their first use.
     std::optional<bool> is_replaced;
   };
   struct IndexedRecord {
     Blob* blob = nullptr;
     bool is_manifest = false;
+    bool names_successor = false;  // The manifest would make its blob obsolete.
   };
 
   static bool IsAmbiguous(const Blob& blob);
+  bool HasAllRecords(const Blob& blob) const;
   bool IsWhole(Blob& blob) const;
   bool IsReplaced(Blob& blob);
 

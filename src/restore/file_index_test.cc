@@ -86,6 +86,36 @@ TEST_F(FileIndexTest, LastWholeVersionOutlastsItsMarker) {
   EXPECT_FALSE(index_.IsReplacementApplicable(FormatMarkerKey("3")));
 }
 
+TEST_F(FileIndexTest, OnlyTheReplacementsOnACycleAreIgnored) {
+  for (const char* blob_id : {"0", "1", "3", "4", "5"}) AddFile(blob_id);
+  for (int version = 0; version < 3; ++version)
+    AddMarker(std::to_string(version), std::to_string(version + 1));
+  AddMarker("3", "1");
+  AddMarker("4", "4");
+  AddMarker("4", "5");
+  index_.KeepLastVersions();
+  for (const std::string blob_id : {"0", "4"})
+    EXPECT_EQ(index_.ClassifyRecord(blob_id + "/manifest"), Role::kReplaced);
+  for (const std::string blob_id : {"1", "3", "5"}) {
+    EXPECT_EQ(index_.ClassifyRecord(blob_id + "/manifest"), Role::kManifest);
+    EXPECT_FALSE(index_.IsReplacementApplicable(FormatMarkerKey(blob_id)));
+  }
+}
+
+TEST_F(FileIndexTest, CycleWithADeletionOrAFurtherVersionKeepsNoMember) {
+  for (const std::string successor_id : {"", "further"}) {
+    for (const char* prefix : {"a", "b"}) AddFile(prefix + successor_id);
+    AddMarker("a" + successor_id, "b" + successor_id);
+    AddMarker("b" + successor_id, "a" + successor_id);
+    AddMarker("a" + successor_id, successor_id);
+  }
+  AddFile("further");
+  index_.KeepLastVersions();
+  for (const std::string blob_id : {"b", "afurther", "bfurther"})
+    EXPECT_EQ(index_.ClassifyRecord(blob_id + "/manifest"), Role::kReplaced) << blob_id;
+  EXPECT_EQ(index_.ClassifyRecord("further/manifest"), Role::kManifest);
+}
+
 TEST_F(FileIndexTest, DeletionCoversEveryEarlierVersion) {
   constexpr int kVersionCount = 100'000;
   AddFile("0");
@@ -93,6 +123,46 @@ TEST_F(FileIndexTest, DeletionCoversEveryEarlierVersion) {
     AddMarker(std::to_string(version), std::to_string(version + 1));
   AddMarker(std::to_string(kVersionCount), "");
   EXPECT_EQ(index_.ClassifyRecord("0/manifest"), Role::kReplaced);
+}
+
+TEST_F(FileIndexTest, UnflaggedMarkerKeepsOnlyTheLastVersionOfASyncedFile) {
+  int64_t unix_ms = 0;
+  const auto add_deleted_file = [&](const std::string& blob_id, const std::string& path,
+                                    const std::string& sha256, bool is_flagged = false) {
+    json attributes = {{"path", path}};
+    if (blob_id != "uploaded" && blob_id != "updated") attributes["volume_id"] = "volume";
+    attributes["directory"] = blob_id == "other directory" ? "/b" : "/a";
+    json metadata;
+    metadata["metadata"]["file"] = {{"name", blob_id},
+                                    {"blob_id", blob_id},
+                                    {"sha256", sha256},
+                                    {"sync_sources_json", blob_id == "updated" ? "[]" : ""},
+                                    {"created_unix_ms", ++unix_ms},
+                                    {"attributes_json", attributes.dump()}};
+    wire::ResponseHeader header;
+    header.set_api_metadata(metadata.dump());
+    AddRecord(blob_id, blob_id, header);
+    wire::CatalogEntry marker;
+    marker.set_kind(wire::CatalogEntry::DELETION);
+    marker.set_key(FormatMarkerKey(blob_id));
+    marker.set_version(unix_ms);
+    if (is_flagged) AppendNoSuccessorFlag(marker);
+    index_.AddEntries({&marker, 1}, /*complete_time_ms=*/1);
+  };
+  add_deleted_file("certain", "certain.txt", "1");
+  add_deleted_file("edited", "a.txt", "2");
+  add_deleted_file("moved", "a.txt", "3");
+  add_deleted_file("last", "b.txt", "3");
+  add_deleted_file("other directory", "b.txt", "3", /*is_flagged=*/true);
+  add_deleted_file("flagged", "flagged.txt", "4", /*is_flagged=*/true);
+  add_deleted_file("uploaded", "uploaded.txt", "5");
+  add_deleted_file("updated", "updated.txt", "6");
+  const std::vector<std::string> warnings = index_.KeepLastVersions();
+  ASSERT_EQ(warnings.size(), 1);
+  EXPECT_TRUE(warnings[0].contains(R"("b.txt")"));
+  EXPECT_EQ(index_.ClassifyRecord("last"), Role::kManifest);
+  for (const std::string blob_id : {"certain", "edited", "moved", "flagged", "uploaded"})
+    EXPECT_EQ(index_.ClassifyRecord(blob_id), Role::kOrdinary) << blob_id;
 }
 
 TEST_F(FileIndexTest, MarkerOfAnInterruptedWriteErasesNoWholeCopy) {

@@ -209,6 +209,11 @@ Result<std::unique_ptr<MergeInputs>> MergeInputs::Open(MergeInputOptions options
     for (const std::string& warning :
          result->files_.ListLostVersionWarnings(source.archived_cluster, source.entries, index))
       result->ReportWarning(warning);
+    // An archive has the copy of each file that was moved before its markers were read.
+    if (!source.is_archive) {
+      for (const std::string& warning : result->files_.ListErasedFileWarnings(source.entries))
+        result->ReportWarning(warning);
+    }
     result->files_.MarkKeptFiles(source.entries, index++);
   }
   std::ranges::stable_sort(result->inputs_, std::greater(), [](const Input& input) {

@@ -81,6 +81,23 @@ TEST_F(RestoredStoreTest, PurgeOfAMatterEmptiesItsEntry) {
   EXPECT_EQ(matter->value(), "");
 }
 
+TEST_F(RestoredStoreTest, DISABLED_BatchesOfALargeRegistryFitAMergeRequest) {
+  constexpr size_t kMaxRequestBytes = size_t{48} << 20;
+  constexpr int kMatterCount = 5400;
+  std::vector<wire::ArchiveEntry> entries;
+  entries.reserve(kMatterCount);
+  for (int index = 0; index < kMatterCount; ++index) {
+    entries.push_back(BuildCatalogEntry(
+        wire::CatalogEntry::REGISTRY, fmt::format("matter/vs_{}", index), std::string(9400, 'v')));
+  }
+  const auto inputs =
+      MergeInputs::Open({.paths = {WriteArchive(kDayMs, entries)}}, CreatePath()).value();
+  EXPECT_TRUE(inputs->VisitBatches([&](const wire::MergeBatch& batch) {
+    EXPECT_LE(batch.ByteSizeLong(), kMaxRequestBytes) << "a batch exceeds a request";
+    return Status();
+  }));
+}
+
 TEST_F(RestoredStoreTest, RecordsExpireByTheGreatestClusterTimeAndNotByTheAgeOfTheBackup) {
   const fs::path archive = WriteArchive(kDayMs, {BuildRecord("record", 1)});
   EXPECT_THAT(RestoreArchives({archive}).records, testing::SizeIs(1));

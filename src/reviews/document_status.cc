@@ -48,10 +48,15 @@ Review AddDocumentStatus(const ReviewStore& store, Library& library, Review revi
 Result<ReviewResults> ReadCurrentResults(const ReviewStore& store, const Review& review) {
   SEQSPLIT_ASSIGN_OR_RETURN(ReviewResults results, store.ReadResults(review));
   for (const ReviewDocument& document : review.documents) {
-    if (!document.has_file) continue;
     for (const ReviewColumn& column : review.columns) {
       const auto cell = results.find(FormatCellId(document, column));
-      if (cell != results.end() && IsMissingFileCell(cell->second)) results.erase(cell);
+      if (cell == results.end()) continue;
+      if ((document.has_file && IsMissingFileCell(cell->second)) ||
+          IsCellOfEarlierRow(cell->second, document)) {
+        results.erase(cell);
+      } else {
+        cell->second.erase(kRowRevisionField);
+      }
     }
   }
   return results;

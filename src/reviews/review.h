@@ -24,6 +24,11 @@ struct ReviewDocument {
   // Random, for a table's document without a file. The records of its steps have it in place of a
   // blob's ID, so one marker erases them all. Empty if release 0.3.0 added the document.
   std::string step_tag;
+  // The revision that the edit which added it with `step_tag` has replaced, or 0. Its cells store
+  // this as kRowRevisionField. Those with a lower value lost their steps in an earlier removal.
+  int64_t row_revision = 0;
+  bool has_earlier_cells =
+      false;              // At that edit. They can be from release 0.3.0, without the field.
   bool has_file = false;  // Set by AddDocumentStatus if `file_id` is readable now. Not stored.
   size_t file_text_byte_count = 0;  // Likewise.
 };
@@ -61,7 +66,7 @@ struct Review {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewDocument, id, name, file_id, text, warnings,
-                                                step_tag)
+                                                step_tag, row_revision, has_earlier_cells)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReviewColumn, id, question, type, rule)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DocumentSection, document_index, begin, end,
                                                 first_page, last_page)
@@ -72,6 +77,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Review, id, name, documents, col
 using ReviewResults = std::map<std::string, nlohmann::json>;
 
 inline constexpr char kAnswerResultId[] = "answer";
+inline constexpr char kRowRevisionField[] = "row_revision";  // No reply has it.
 
 std::string FormatCellId(const ReviewDocument& document, const ReviewColumn& column);
 std::string FormatVerdictId(std::string_view cell_id);

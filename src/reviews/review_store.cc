@@ -50,7 +50,8 @@ auto GetDefinitionOrder(const FileInfo& file) {
 void MergeResult(const std::string& id, json result, ReviewResults& results) {
   const auto get_order = [](const json& value) {
     return std::pair(GetInteger(value, kRestoreVersionField),
-                     std::pair(GetInteger(value, "revision"), !IsMissingFileCell(value)));
+                     std::tuple(GetInteger(value, "revision"), !IsMissingFileCell(value),
+                                GetInteger(value, kRowRevisionField)));
   };
   json& current = results[id];
   auto order = get_order(result);
@@ -97,6 +98,19 @@ std::unexpected<Error> MakeContentionError(std::string_view id) {
                    id, kMaxReadAttemptCount);
 }
 
+std::string FormatCellRemovalLockName(const std::string& review_id) {
+  return "cell_removal/" + review_id;
+}
+
+std::unordered_set<std::string> ListVerdictIds(const Review& review) {
+  std::unordered_set<std::string> ids;
+  for (const ReviewDocument& document : review.documents) {
+    for (const ReviewColumn& column : review.columns)
+      ids.insert(FormatVerdictId(FormatCellId(document, column)));
+  }
+  return ids;
+}
+
 // Large requests must not crowd out a small object, so that is never refused.
 Result<RequestMemory::Reservation> ReserveCopies(size_t byte_count, size_t copy_count) {
   constexpr size_t kMaxSmallObjectBytes = 128 << 10;
@@ -112,6 +126,12 @@ Result<RequestMemory::Reservation> ReserveDefinitionMemory(const FileInfo& file)
 }
 
 }  // namespace
+
+bool IsCellOfEarlierRow(const json& cell, const ReviewDocument& document) {
+  return cell.contains(kRowRevisionField)
+             ? GetInteger(cell, kRowRevisionField) < document.row_revision
+             : document.has_earlier_cells;
+}
 
 // Every release stores only the message.
 bool IsMissingFileCell(const json& result) {
@@ -294,6 +314,16 @@ Result<ReviewResults> ReviewStore::ReadResults(const Review& review) const {
   return ReadSelectedResults(review.id, [&](const std::string& id) { return ids.contains(id); });
 }
 
+Result<std::set<std::string>> ReviewStore::ListDocumentsWithCells(
+    const std::string& review_id) const {
+  std::set<std::string> document_ids;
+  SEQSPLIT_RETURN_IF_ERROR(ReadSelectedResults(review_id, [&](const std::string& result_id) {
+    document_ids.insert(result_id.substr(0, result_id.find('-')));
+    return false;
+  }));
+  return document_ids;
+}
+
 Result<RequestMemory::Reservation> ReviewStore::ReserveResultMemory(const Review& review) const {
   constexpr size_t kCopyCount = 12;  // Measured for the JSON, the reply's JSON, and its text.
   constexpr size_t kMaxMeanCellBytes = 512;
@@ -359,22 +389,65 @@ Status ReviewStore::AddResults(const std::string& review_id, ReviewResults resul
     results = std::move(merged_results);
   }
   SEQSPLIT_RETURN_IF_ERROR(library_.StoreInternalFile(user_, file, json(results).dump()));
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto later_definitions, ListFiles(kReviewPurpose, review_id));
-  return later_definitions.empty() ? MakeAbsenceError(review_id) : Status();
+  const auto later_definitions = ListFiles(kReviewPurpose, review_id);
+  if (!later_definitions) return MarkUnconfirmed(std::unexpected(later_definitions.error()));
+  return later_definitions->empty() ? MakeAbsenceError(review_id) : Status();
 }
 
-Result<json> ReviewStore::AddRevisedResult(const std::string& review_id, json result) const {
+Result<json> ReviewStore::AddRevisedResult(
+    const std::string& review_id, json result,
+    const std::function<Status(const json&)>& check_current) const {
   const std::string id = result.at("id");
   // Release 0.3.0 and earlier clusters allocated their revisions elsewhere.
   const auto is_same_id = [&](const std::string& other) { return other == id; };
   SEQSPLIT_ASSIGN_OR_RETURN(const ReviewResults results,
                             ReadSelectedResults(review_id, is_same_id));
+  if (results.contains(id)) SEQSPLIT_RETURN_IF_ERROR(check_current(results.at(id)));
   const int64_t min_revision =
       results.contains(id) ? GetInteger(results.at(id), "revision") + 1 : 1;
   SEQSPLIT_ASSIGN_OR_RETURN(result["revision"], library_.GetRevisionAllocator().AllocateRevision(
                                                     owner_id_, min_revision));
   SEQSPLIT_RETURN_IF_ERROR(AddResults(review_id, {{id, result}}));
   return result;
+}
+
+Result<int64_t> ReviewStore::CountRemovedVerdicts(const Review& previous,
+                                                  const Review& next) const {
+  std::unordered_set<std::string> ids = ListVerdictIds(previous);
+  for (const std::string& id : ListVerdictIds(next)) ids.erase(id);
+  if (ids.empty()) return 0;
+  SEQSPLIT_ASSIGN_OR_RETURN(
+      const ReviewResults verdicts,
+      ReadSelectedResults(previous.id, [&](const std::string& id) { return ids.contains(id); }));
+  return std::ranges::count_if(
+      verdicts, [](const auto& entry) { return !entry.second.value("verdict", json()).is_null(); });
+}
+
+Status ReviewStore::RunCellRemoval(const std::string& review_id,
+                                   const std::function<Status()>& edit) const {
+  return library_.GetRevisionAllocator().RunExclusively(
+      owner_id_, FormatCellRemovalLockName(review_id), 0, [&](int64_t) { return edit(); });
+}
+
+// A removal that takes the lock after WaitForLockRelease has started reads the verdict. An earlier
+// one has written its definition when that returns.
+Status ReviewStore::ConfirmVerdict(const Review& review, const std::string& cell_id) const {
+  const auto check_cell = [&]() -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(library_.GetRevisionAllocator().WaitForLockRelease(
+        owner_id_, FormatCellRemovalLockName(review.id)));
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListFiles(kReviewPurpose, review.id));
+    if (!files.empty() && GetPublicRevision(files.front()) == review.revision) return {};
+    SEQSPLIT_ASSIGN_OR_RETURN(const StoredDefinition definition,
+                              ReadDefinition(kReviewPurpose, review.id));
+    if (HasCell(definition.content.get<Review>(), cell_id)) return {};
+    return MakeError(ErrorCode::kUnavailable, "A concurrent edit has removed the cell '{}'.",
+                     cell_id);
+  };
+  Status status = check_cell();
+  // kBusy would mean that nothing is stored.
+  if (!status && status.error().code == ErrorCode::kBusy)
+    status.error().code = ErrorCode::kUnavailable;
+  return MarkUnconfirmed(std::move(status));
 }
 
 Result<FileInfo> ReviewStore::FindDocumentFile(const std::string& file_id) const {

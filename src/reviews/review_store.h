@@ -6,6 +6,7 @@
 // list of files is complete.
 
 #include <optional>
+#include <set>
 
 #include "base/request_memory.h"
 #include "library/library.h"
@@ -21,6 +22,9 @@ struct StoredDefinition {
 
 // Returns whether `result` is a cell that failed because FindDocumentFile found no file.
 bool IsMissingFileCell(const nlohmann::json& result);
+
+// Returns whether `cell` was made before `document` was removed and added again.
+bool IsCellOfEarlierRow(const nlohmann::json& cell, const ReviewDocument& document);
 
 // Returns the tag that a restored cluster uses once a merge has added the marker of `step_tag`.
 std::string FormatRestoredStepTag(const std::string& step_tag, int64_t restore_version);
@@ -56,17 +60,34 @@ class ReviewStore {
   // Omits the results of removed rows and columns.
   Result<ReviewResults> ReadResults(const Review& review) const;
 
+  // Returns a set that has the ID of each document with a stored cell, also of a removed one.
+  Result<std::set<std::string>> ListDocumentsWithCells(const std::string& review_id) const;
+
   // Reserves the memory for ReadResults and a reply with its result. Fails with kBusy.
   Result<RequestMemory::Reservation> ReserveResultMemory(const Review& review) const;
 
   // Adds `results`, also while another node adds others. Of two with one ID, that of the later
   // cluster remains, and then the one with the higher "revision", and then the one that has read
-  // its file. Fails with kNotFound if the review has been deleted.
+  // its file or has the higher kRowRevisionField. Fails with kNotFound if the review has been
+  // deleted.
   Status AddResults(const std::string& review_id, ReviewResults results) const;
 
   // Adds `result` with a "revision" that exceeds all earlier ones of its "id", and returns it.
-  Result<nlohmann::json> AddRevisedResult(const std::string& review_id,
-                                          nlohmann::json result) const;
+  // `check_current` gets the latest of those, if there is one, and its error prevents the write.
+  Result<nlohmann::json> AddRevisedResult(
+      const std::string& review_id, nlohmann::json result,
+      const std::function<Status(const nlohmann::json&)>& check_current) const;
+
+  // Returns how many cells of `previous` have a verdict and are not in `next`.
+  Result<int64_t> CountRemovedVerdicts(const Review& previous, const Review& next) const;
+
+  // Runs `edit`, which calls CountRemovedVerdicts and then writes the definition.
+  Status RunCellRemoval(const std::string& review_id, const std::function<Status()>& edit) const;
+
+  // Call it after a verdict of `cell_id`, a cell of `review`, is stored. If it succeeds, each
+  // RunCellRemoval that removes the cell counts that verdict. Fails with kUnavailable if the cell
+  // has been removed.
+  Status ConfirmVerdict(const Review& review, const std::string& cell_id) const;
 
   // Returns a file that a review of this owner may read. For a matter, it is one of that matter's,
   // because all members see the results.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/large_input_lock.h"
+#include "base/request_memory.h"
 #include "citations/citation_check.h"
 #include "documents/document.h"
 #include "selection/text_pattern.h"
@@ -159,6 +161,12 @@ std::vector<std::string_view> ListQuotations(std::string_view answer) {
 
 void RemoveConfirmedQuotations(std::string_view answer, std::string_view document,
                                std::vector<std::string_view>& quotations) {
+  // The indexes of prose take 90 to 130 bytes per byte. A refusal would discard a finished answer.
+  constexpr int64_t kIndexBytesPerTextByte = 136;
+  static std::mutex mutex;
+  const std::unique_lock lock = LockForLargeInput(mutex, document.size());
+  const RequestMemory::Reservation memory =
+      RequestMemory::GetProcessMemory().ReserveBytes(kIndexBytesPerTextByte * std::ssize(document));
   for (const Citation& citation : CheckCitations(answer, {&document, 1})) {
     if (citation.kind == CitationKind::kQuotation && !citation.match.empty())
       std::erase(quotations, citation.text);

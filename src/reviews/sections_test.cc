@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <random>
 
+#include "base/request_memory.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -69,6 +71,24 @@ TEST(SectionsTest, QuotationNeedsTheCurrentTextOfOneDocument) {
   EXPECT_EQ(
       DescribeQuotationCheck(4, quotations),
       "2 of its 4 quotation(s) were not found in the current text: “a fee of $9”, “free parking”.");
+}
+
+TEST(SectionsTest, QuotationCheckOfALargeDocumentCountsInTheMemoryBudget) {
+  constexpr std::string_view kAnswer = R"(It says "no pets".)";
+  std::string document;
+  while (document.size() < (2 << 20)) document += "The tenant pays the rent.\n";
+  document += "No pets.";
+  RequestMemory& memory = RequestMemory::GetProcessMemory();
+  const RequestMemory::Reservation allowance = memory.ReserveBytes(RequestMemory::kAllowanceBytes);
+  std::vector<std::string_view> quotations = ListQuotations(kAnswer);
+  const std::future<void> check = std::async(
+      std::launch::async, [&] { RemoveConfirmedQuotations(kAnswer, document, quotations); });
+  int64_t max_budget_bytes = 0;
+  while (check.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    max_budget_bytes = std::max(max_budget_bytes, memory.CountBudgetBytes());
+  EXPECT_GT(max_budget_bytes, 16 * std::ssize(document));
+  EXPECT_EQ(memory.CountBudgetBytes(), 0);
+  EXPECT_THAT(quotations, testing::IsEmpty());
 }
 
 TEST(SectionBoundaryTest, SectionStartsOutsideADeletionAndARow) {

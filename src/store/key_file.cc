@@ -87,11 +87,23 @@ Result<RecordKey> KeyFile::Allocate() {
   if (free_slot_indexes_.empty()) SEQSPLIT_RETURN_IF_ERROR(AppendSlots());
   const uint32_t index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
+  return GetKey(index);
+}
+
+RecordKey KeyFile::GetKey(uint32_t slot_index) const {
   wire::KeyReference reference;
-  reference.set_slot_index(index);
-  reference.set_generation(slots_[index].generation);
-  reference.set_checksum(slots_[index].checksum);
+  reference.set_slot_index(slot_index);
+  reference.set_generation(slots_[slot_index].generation);
+  reference.set_checksum(slots_[slot_index].checksum);
   return *Find(reference);
+}
+
+std::vector<RecordKey> KeyFile::ListKeys() const {
+  std::vector<RecordKey> keys;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].checksum == ComputeChecksum(index)) keys.push_back(GetKey(index));
+  }
+  return keys;
 }
 
 std::optional<RecordKey> KeyFile::Find(const wire::KeyReference& reference) const {

@@ -48,6 +48,9 @@ class KeyFile {
   // Returns nothing if the key was erased.
   std::optional<RecordKey> Find(const wire::KeyReference& reference) const;
 
+  // Returns the keys of all intact slots, whether or not they are allocated.
+  std::vector<RecordKey> ListKeys() const;
+
   // The key leaves the disk at the next successful Sync.
   void Erase(const wire::KeyReference& reference);
   // The same for a key whose record's deletion could not be committed, so that its rows remain.
@@ -67,6 +70,7 @@ class KeyFile {
   static_assert(sizeof(Slot) == 32);
 
   uint64_t ComputeChecksum(uint32_t slot_index) const;
+  RecordKey GetKey(uint32_t slot_index) const;
   bool HasKey(const wire::KeyReference& reference) const;
   void ReplaceKey(uint32_t slot_index);
   Status AppendSlots();

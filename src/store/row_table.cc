@@ -10,15 +10,16 @@ constexpr int64_t kMaxRowId = int64_t{1} << 40;
 // steps.
 constexpr int64_t kSingleStepCount = 1024;
 
-int64_t ComputeChecksum(std::string_view key, int64_t index, std::string_view value) {
+}  // namespace
+
+int64_t ComputeRowChecksum(std::string_view key, int64_t index, std::string_view value) {
   const uint64_t seed = XXH3_64bits_withSeed(key.data(), key.size(), index);
   return static_cast<int64_t>(XXH3_64bits_withSeed(value.data(), value.size(), seed));
 }
 
-}  // namespace
-
 bool HasValidChecksum(const DatabaseRow& row) {
-  return row.GetInteger(2) == ComputeChecksum(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
+  return row.GetInteger(2) ==
+         ComputeRowChecksum(row.GetBytes(0), row.GetInteger(1), row.GetBytes(3));
 }
 
 // With writable_schema, SQLite reads a file that is shorter than its header states.
@@ -51,7 +52,7 @@ Status RowTable::Put(std::string_view key, int64_t index, std::string_view value
       fmt::format("INSERT INTO {} VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET checksum = "
                   "excluded.checksum, value = excluded.value",
                   name_),
-      {key, index, ComputeChecksum(key, index, value), value});
+      {key, index, ComputeRowChecksum(key, index, value), value});
 }
 
 Status RowTable::Erase(std::string_view key) {

@@ -14,6 +14,8 @@
 
 namespace seqsplit {
 
+int64_t ComputeRowChecksum(std::string_view key, int64_t index, std::string_view value);
+
 // `row` starts with the columns of a RowTable.
 bool HasValidChecksum(const DatabaseRow& row);
 

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <limits>
+#include <unordered_set>
 #include <utility>
 
 #include "base/crypto.h"
 #include "base/overloaded.h"
 #include "cluster/listed_metadata.h"
+#include "cluster/replication/deletion_markers.h"
 
 namespace seqsplit {
 namespace {
@@ -16,6 +18,10 @@ constexpr std::string_view kKeyFileIdKey = "key_file_id";
 constexpr size_t kKeyFileIdByteCount = 16;
 constexpr std::string_view kProbeKey = "probe";
 constexpr size_t kProbeByteCount = 1 << 20;
+// Limits the search for the keys of records without a summary to a few seconds.
+constexpr size_t kMaxTrialDecryptionCount = 1 << 20;
+// Covers the nonce and the response ID, which is the first field of a header.
+constexpr size_t kTrialByteCount = 128;
 
 // True if `summary` is of a copy that has no more tokens than `update`, and no greater generation.
 bool IsCoveredBy(const wire::RecordSummary& summary, const wire::LocationUpdate& update) {
@@ -62,6 +68,27 @@ Result<std::string> ReadDecryptedValue(RowTable& table, const std::string& respo
     return Status();
   }));
   return value;
+}
+
+// Replaces the metadata of a lost summary. The record was created by `max_cluster_time_ms`. Its
+// generation and its own retention period are unknown, so neither covers it.
+wire::RecordMetadata DeriveMetadata(const std::string& serialized_header,
+                                    int64_t max_cluster_time_ms) {
+  wire::ResponseHeader header;
+  header.ParseFromString(serialized_header);
+  const ListedMetadata listed = ExtractListedMetadata(serialized_header);
+  wire::RecordMetadata metadata;
+  metadata.set_response_id(header.response_id());
+  metadata.set_principal(header.principal());
+  metadata.set_is_temporary(header.is_temporary());
+  metadata.set_created_unix_ms(header.created_unix_ms());
+  metadata.set_created_cluster_time_ms(max_cluster_time_ms);
+  metadata.set_retention_ms(0);
+  metadata.set_generation_id(MakeGenerationId(GenerateRandomNumber()));
+  metadata.set_conversation_hash(listed.conversation_hash);
+  metadata.set_first_message_hash(listed.first_message_hash);
+  metadata.set_file_owner_hash(listed.file_owner_hash);
+  return metadata;
 }
 
 }  // namespace
@@ -149,13 +176,50 @@ Status StoreTables::VisitRecordKeys(const std::string& path, const KeyHandler& v
   SEQSPLIT_ASSIGN_OR_RETURN(const std::optional<std::string> file_id, state_.Find(kKeyFileIdKey));
   if (!file_id) return MakeError(ErrorCode::kDataCorrupt, "the store has no {}", kKeyFileIdKey);
   SEQSPLIT_RETURN_IF_ERROR(keys_.ReadSlots(path, *file_id));
-  return summaries_.VisitIntactRows([&](const DatabaseRow& row) {
+  std::unordered_set<size_t> summary_id_hashes;
+  std::unordered_set<uint32_t> referenced_slot_indexes;
+  SEQSPLIT_RETURN_IF_ERROR(summaries_.VisitIntactRows([&](const DatabaseRow& row) {
+    summary_id_hashes.insert(std::hash<std::string_view>()(row.GetBytes(0)));
     const StoredRecord record = DecodeSummary(row.GetBytes(3)).value_or(StoredRecord());
     const std::optional<RecordKey>& key = record.key ? record.key : record.summary_key;
     // A damaged key decrypts the record's fields to arbitrary values.
     if (!key || keys_.IsMissing(key->reference)) return Status();
+    referenced_slot_indexes.insert(key->reference.slot_index());
     return visit(record.summary.metadata(), key->reference);
+  }));
+  std::vector<std::string> ids_without_summary;
+  SEQSPLIT_RETURN_IF_ERROR(listed_metadata_.VisitIntactRows([&](const DatabaseRow& row) {
+    if (!summary_id_hashes.contains(std::hash<std::string_view>()(row.GetBytes(0))))
+      ids_without_summary.emplace_back(row.GetBytes(0));
+    return Status();
+  }));
+  if (ids_without_summary.empty()) return {};
+  std::vector<RecordKey> keys = keys_.ListKeys();
+  std::erase_if(keys, [&](const RecordKey& key) {
+    return referenced_slot_indexes.contains(key.reference.slot_index());
   });
+  return VisitKeysOfHeaders(ids_without_summary, keys, visit);
+}
+
+Status StoreTables::VisitKeysOfHeaders(const std::vector<std::string>& response_ids,
+                                       const std::vector<RecordKey>& keys,
+                                       const KeyHandler& visit) {
+  wire::StoreState state;
+  state.ParseFromString(state_.Find(kStateKey).value_or(std::nullopt).value_or(""));
+  size_t trial_count = 0;
+  for (const std::string& response_id : response_ids) {
+    const std::optional<std::string> row = headers_.Find(response_id).value_or(std::nullopt);
+    if (!row) continue;
+    for (const RecordKey& key : keys) {
+      if (++trial_count > kMaxTrialDecryptionCount) return {};
+      if (!key.Decrypt(std::string_view(*row).substr(0, kTrialByteCount)).contains(response_id))
+        continue;
+      SEQSPLIT_RETURN_IF_ERROR(
+          visit(DeriveMetadata(key.Decrypt(*row), state.cluster_time_ms()), key.reference));
+      break;
+    }
+  }
+  return {};
 }
 
 Status StoreTables::ImportRecord(wire::RecordSummary summary,

@@ -35,7 +35,7 @@ class StoreTables {
   void EraseKey(const std::string& response_id);
 
   // In place of LoadKeys, for a store that can be corrupt: reads the key file at `path`, and visits
-  // each readable record that still has its key.
+  // each record that still has its key, and an intact summary or header.
   using KeyHandler = std::function<Status(wire::RecordMetadata, const wire::KeyReference&)>;
   Status VisitRecordKeys(const std::string& path, const KeyHandler& visit);
 
@@ -53,6 +53,9 @@ class StoreTables {
     std::optional<RecordKey> summary_key;  // As in SummaryRow.
   };
 
+  // Visits those of `response_ids` whose header one of `keys` decrypts.
+  Status VisitKeysOfHeaders(const std::vector<std::string>& response_ids,
+                            const std::vector<RecordKey>& keys, const KeyHandler& visit);
   Result<StoredRecord> DecodeSummary(std::string_view value);
   Result<std::optional<StoredRecord>> FindRecord(const std::string& response_id);
   Status PutSummary(const StoredRecord& record);

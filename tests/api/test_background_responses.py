@@ -7,6 +7,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
 from api_support import SLOW_MODEL, create_key
 from local_cluster import wait_until
 
@@ -107,3 +108,19 @@ def test_response_continues_while_all_its_holders_are_drained(start_cluster):
     shutil.rmtree(laptop.data_dir)
     cluster.start_node(laptop)
     wait_until(lambda: laptop.get_members()[laptop.id]["generating_session_count"] > 0)
+
+
+@pytest.mark.parametrize("cancels", [False, True])
+def test_repeated_request_returns_the_ended_response(cluster, cancels):
+    node, headers = cluster.nodes[0], {"Idempotency-Key": f"ended-{cancels}"}
+    body = BODY if cancels else BODY | {"min_tokens": 8, "max_output_tokens": 8}
+    first_reply = node.request_json("/v1/responses", body, headers=headers)
+    assert first_reply["status"] == "in_progress"
+    path = f"/v1/responses/{first_reply['id']}"
+    if cancels:
+        node.request_json(f"{path}/cancel", {})
+    wait_until(lambda: node.request_json(path)["status"] != "in_progress")
+    for reader in cluster.nodes:
+        assert reader.request_json("/v1/responses", body, headers=headers) == node.request_json(
+            path
+        )

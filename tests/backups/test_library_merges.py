@@ -6,6 +6,7 @@ import signal
 import pytest
 from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser
+from local_cluster import wait_until
 from review_support import MatterEditor
 
 from backups.restore_support import run_refused_restore, stop_nodes
@@ -234,3 +235,63 @@ def test_survivor_knows_the_replacements_during_a_backup_hold(start_cluster, tmp
     assert editor.user.list_file_ids(editor.matter_id) == set(draft_ids)
     new.run_command("merge", survivor.data_dir)
     assert editor.user.list_file_ids(editor.matter_id) == set(signed_ids)
+
+
+def test_merge_erases_no_file_that_nobody_deleted(start_cluster, tmp_path):
+    """One matter expires in the idle old cluster. In another, the clusters replace the versions of
+    two files by each other, the second during a backup's hold."""
+    old = start_cluster(name="old", node_count=2)
+    ana = LibraryUser(old, "Ana")
+    editor, idle_editor, unused_id = MatterEditor(ana), MatterEditor(ana), ana.create_matter()
+    pairs = [
+        [editor.upload_file(name, name + text) for text in "12"] for name in ("a.txt", "b.txt")
+    ]
+    idle_file_id = idle_editor.upload_file("lease.txt", "The rent is 900.")
+    run_backup = ["backup", "--output", tmp_path / "archive"]
+    old.run_command(*run_backup)
+
+    def replace_file(file_id, successor_id):
+        editor.request_json("DELETE", f"{editor.files_path}/{file_id}?replaced_by={successor_id}")
+
+    for pair in pairs:
+        replace_file(*pair)
+    policy = {"expires_after": {"anchor": "last_active_at", "days": 0.00001}}
+    for matter_id in (idle_editor.matter_id, unused_id):
+        ana.request_json("POST", f"/v1/vector_stores/{matter_id}", policy)
+    new = restore_cluster(start_cluster, "new", tmp_path / "archive")
+    wait_until(lambda: ana.list_matter_ids() == {editor.matter_id})
+    stop_nodes(old)
+    ana.node = new.nodes[0]
+    ana.request_json("POST", f"{idle_editor.files_path}/{idle_file_id}", {"attributes": {"a": 1}})
+    for pair in pairs:
+        replace_file(*reversed(pair))
+        new.run_command(*run_backup)
+    new.run_command("merge", old.directory)
+    assert ana.list_matter_ids() == {editor.matter_id, idle_editor.matter_id}
+    assert ana.list_file_ids(editor.matter_id) == {pair[0] for pair in pairs}
+    assert ana.download_file(idle_file_id) == b"The rent is 900."
+
+
+def test_merge_of_a_restore_from_an_older_backup_undoes_no_change_of_a_matter(
+    start_cluster, tmp_path
+):
+    old = start_cluster(name="old", node_count=2)
+    ana = LibraryUser(old, "Ana")
+    policy = {"anchor": "last_active_at", "days": 30}
+    matter_ids = [ana.create_matter(expires_after=policy) for _ in range(2)]
+    deleted_path, changed_path = (f"/v1/vector_stores/{matter_id}" for matter_id in matter_ids)
+    old.run_command("backup", "--output", tmp_path / "Mon.backup")
+    ana.request_json("DELETE", deleted_path)
+    ana.request_json("POST", changed_path, {"name": "Legal hold", "expires_after": None})
+    old.run_command("backup", "--output", tmp_path / "Tue.backup")
+    stop_nodes(old)
+    first = restore_cluster(start_cluster, "first", tmp_path / "Mon.backup", ana)
+    for path in (deleted_path, changed_path):
+        ana.request_json("POST", path, {"description": "Wednesday"})
+    stop_nodes(first)
+    second = restore_cluster(start_cluster, "second", tmp_path / "Tue.backup", ana)
+    for _ in range(2):
+        second.run_command("merge", first.directory)
+        (matter,) = ana.request_json("GET", "/v1/vector_stores")["data"]
+        settings = [matter[name] for name in ("name", "expires_after", "description")]
+        assert settings == ["Legal hold", None, "Wednesday"]

@@ -10,12 +10,14 @@ import time
 import local_cluster
 import pytest
 from audit_support import list_entries
-from library.test_library_outages import stop_and_await_nodes
+from clock_support import restart_with_clock_offset, wait_for_clock_offset
+from library.test_library_outages import count_records, stop_and_await_nodes
 from library_support import LibraryUser
 from local_cluster import run_seqsplit, wait_until
 from operations.test_lost_majority import start_successor
 from records.test_majority import run_only
 from review_support import MatterEditor
+from sync_support import SyncedDirectory
 
 from backups.restore_support import stop_nodes
 from backups.test_library_merges import restore_cluster
@@ -40,6 +42,10 @@ def start_released_cluster(start_cluster, monkeypatch):
         return cluster, editor
 
     return start_cluster_with_editor
+
+
+def run_released_sync(directory):
+    subprocess.run([RELEASED_BINARY_PATH, *directory.build_command()[1:]], check=True)
 
 
 def write_archive_during_table_edits(cluster, editor, table_ids, path):
@@ -127,6 +133,24 @@ def test_library_reads_the_same_after_each_step_of_an_upgrade(start_released_clu
         check_objects(f"after {index}", edit_objects(f"after {index}", upgraded))
 
 
+def test_log_has_the_entries_of_a_released_node_with_a_late_clock(start_released_cluster, tmp_path):
+    cluster, _ = start_released_cluster(node_count=2)
+    node, late_node = cluster.nodes
+    restart_with_clock_offset(cluster, tmp_path / "offset", [late_node])
+    (tmp_path / "offset").write_text("-3y")
+    wait_for_clock_offset([late_node], -3 * 365)
+    record_count = count_records([node])
+    late_node.request_json("/v1/admin/keys", {"name": "In a segment"})
+    wait_until(lambda: count_records([node]) > record_count)  # Such a batch is due at once.
+    upgrade_nodes(cluster, [node])
+    late_node.request_json("/v1/admin/keys", {"name": "In a batch"})
+
+    def list_key_names():
+        return {entry["target_name"] for entry in list_entries(node, action="key.create")}
+
+    wait_until(lambda: list_key_names() == {"Ana", "In a segment", "In a batch"}, 10)
+
+
 def test_survivor_erases_no_edited_object(start_released_cluster, start_cluster, tmp_path):
     old, editor = start_released_cluster(node_count=5)
     table_ids, checklist_ids = ["rev_1", "rev_2"], ["chk_1", "chk_2"]
@@ -171,6 +195,41 @@ def test_survivor_erases_no_edited_object(start_released_cluster, start_cluster,
     restored.run_command("keys", "confirm", "--all")
     editor.user.node = restored.nodes[0]
     check_objects()
+
+
+def test_survivor_erases_no_replaced_file(start_released_cluster, start_cluster, tmp_path):
+    old, editor = start_released_cluster(node_count=4)
+    directory, survivor = SyncedDirectory(old, tmp_path / "files", editor.user), old.nodes[3]
+    directory.write_files("lease.txt", "memo.txt")
+    run_released_sync(directory)
+    file_ids = directory.map_paths_to_ids()
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    # The survivor gets the markers when it returns, but no record of the new version.
+    stop_and_await_nodes(old, [survivor])
+    (directory.path / "lease.txt").write_text("Amended")
+    run_released_sync(directory)
+    survivor.command[0] = local_cluster.BINARY_PATH
+    old.start_node(survivor)
+    # The marker of this release shows that the file has no successor.
+    editor.user.delete_file(directory.get_matter_id(), file_ids["memo.txt"], node=survivor)
+    survivor.stop(signal.SIGINT)
+    stop_nodes(old)
+    # A repair can have copied the new version to the survivor.
+    expected_texts = (["Contract 'lease.txt'"], ["Amended"])
+
+    inputs = [tmp_path / "office.backup", survivor.data_dir]
+    restored = start_cluster("--restore", *inputs, name="restored", node_count=2)
+    restored.run_command("keys", "confirm", "--all")
+    editor.user.node = restored.nodes[0]
+    texts = directory.list_texts()
+    assert texts in expected_texts
+    stop_nodes(restored)
+    merged = restore_cluster(start_cluster, "merged", tmp_path / "office.backup", editor.user)
+    output = merged.run_command("merge", survivor.data_dir).stderr
+    assert directory.list_texts() == texts
+    assert ('synced file "lease.txt"' in output) == (texts != ["Amended"])
+    merged.run_command("merge", old.directory)
+    assert directory.list_texts() == ["Amended"]
 
 
 @pytest.mark.parametrize("upgraded_index", [0, 1], ids=["released_editor", "released_backup"])

@@ -2,6 +2,7 @@
 
 import copy
 import gzip
+import itertools
 import json
 import math
 import sys
@@ -451,6 +452,34 @@ def test_stream_that_never_continues_is_a_miss():
     history = build_timed_history({3: math.inf}, outcome="unavailable")
     figures = measure_trial(history, build_trial("partition"))
     assert [f.name for f in figures if f.is_missed()] == ["streams that did not resume"]
+
+
+def test_fault_without_an_open_stream_has_no_gap():
+    history = build_timed_history({0: 3})
+    history.faults = [{"name": "pause", "start_time_s": -2, "time_s": -1}]
+    assert describe_faults(history)[1].split()[2:6] == ["0", "-", "-", "-"]
+    history.faults.append({"name": "pause", "start_time_s": 9, "time_s": 12})
+    assert describe_faults(history)[1].split()[2:6] == ["0", "0.10", "3.00", "3.00"]
+
+
+def test_check_takes_linear_time_in_requests_and_first_pages():
+    def count_request_accesses(request_count):
+        access_counter = itertools.count()
+
+        class CountingEvent(dict):
+            def __getitem__(self, name):
+                next(access_counter)
+                return super().__getitem__(name)
+
+        events = [{"type": "settings", "time_s": 0, "accuracy_floor": 0.95}]
+        for index in range(request_count):
+            events.append(CountingEvent(build_request(index, index)))
+            events += [build_token(index, index, 0), build_end(index, index)]
+            events.append({**build_list(index, 0, [f"resp_{index}"]), "is_partial": True})
+        find_violations(build_history(events))
+        return next(access_counter)
+
+    assert count_request_accesses(200) < 2.1 * count_request_accesses(100)
 
 
 def test_gaps_are_summarized_by_kind_of_fault():

@@ -1,6 +1,7 @@
 """The README's known issues of `compare` and `check`."""
 
 import json
+from collections.abc import Callable
 
 import pytest
 from document_support import build_docx, build_paragraph, draw_pdf
@@ -37,6 +38,15 @@ def test_pdf_with_signature_blocks_equals_its_word_file(run_report):
     docx = build_docx(f"<w:tbl>{rows_xml}</w:tbl>")
     changes = run_report("compare", docx, draw_pdf(paint))["changes"]
     check_known_issue(changes == [], changes)
+
+
+@mark_known_issue("a label's width can explain a row's tabs")
+def test_value_in_another_column_than_its_tabs_is_a_change(
+    run_report: Callable[..., dict],
+) -> None:
+    tabs = "Item\tLandlord\tTenant\nRoof\t$500"
+    report = run_report("compare", tabs, "| Item | Landlord | Tenant |\n| Roof |  | $500 |")
+    check_known_issue(report["changes"], report)
 
 
 @mark_known_issue("a repeated heading has the same text")

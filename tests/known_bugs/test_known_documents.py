@@ -1,20 +1,15 @@
 """The README's known issues that give the model a wrong text."""
 
-import json
-
 import pytest
 from comparison.test_page_layout import compare_contents
-from document_support import (
-    build_docx,
-    build_paragraph,
-    convert,
-    draw_pdf,
-)
+from document_support import build_docx, build_paragraph, convert, draw_pdf, export_with_libreoffice
 from documents.test_documents_cell_lines import build_docx_row
 from documents.test_documents_html import build_page
 from documents.test_documents_mail import HEADER, build_part
 from documents.test_documents_pdf import convert_paragraph
+from documents.test_documents_pdf_ambiguity import convert_options
 from documents.test_documents_pdf_cells import build_gapped_row_pdf, draw_wave
+from documents.test_documents_pdf_direction import MIXED_LINE, MIXED_VISUAL_LINE, draw_visual_lines
 from documents.test_documents_pdf_drawing import CLAUSE, draw_lines
 from documents.test_documents_pdf_layout import (
     draw_drop_cap,
@@ -25,6 +20,7 @@ from documents.test_documents_pdf_rows import CHARGES, PROSE, convert_cells, sca
 from documents.test_documents_pdf_scans import (
     draw_clauses_and_word,
     draw_scribble,
+    read_scribbled_word,
     read_searchable_scan,
     scan_clauses_and_word,
 )
@@ -35,8 +31,8 @@ from documents.test_documents_shapes import (
     convert_clause_with_line,
     convert_form,
 )
+from documents.test_documents_tab_stops import HEADING, build_tabbed_line
 from known_issues import check_known_issue, mark_known_issue
-from local_cluster import run_seqsplit
 
 
 @mark_known_issue("a color does not show whether it marks a deletion or an insertion")
@@ -237,30 +233,6 @@ def test_lines_of_text_in_two_cells_stay_paired():
     check_known_issue(text.index("Landlord") < text.index("Doors"), text)
 
 
-@mark_known_issue("a tab is written without its stop")
-def test_tab_that_skips_a_column_differs_from_one_that_does_not():
-    def build_line(texts, positions):
-        stops = "".join(f'<w:tab w:val="left" w:pos="{position}"/>' for position in positions)
-        runs = [run for text in texts for run in ("<w:r><w:tab/></w:r>", text)]
-        return build_paragraph(*runs[1:], properties=f"<w:tabs>{stops}</w:tabs>")
-
-    heading = build_line(["Part", "Landlord", "Tenant"], [3000, 6000])
-    texts = [
-        convert(build_docx(heading + build_line(["Doors", "X"], [position])))["text"]
-        for position in (3000, 6000)
-    ]
-    check_known_issue(texts[0] != texts[1], texts)
-
-
-@mark_known_issue("compare ignores indentation")
-def test_bullet_that_changes_its_level_is_a_change(tmp_path):
-    paths = [tmp_path / "old.html", tmp_path / "new.html"]
-    for path, items in zip(paths, ["</ul><li>Parking", "<li>Parking</ul>"], strict=True):
-        path.write_text(f"<html><ul><li>For a fee:<ul><li>Cleaning{items}</ul></html>")
-    report = json.loads(run_seqsplit("compare", *paths, "--json").stdout)
-    check_known_issue(report["changes"], report)
-
-
 @mark_known_issue("a column of remarks has the same pixels")
 def test_scanned_sentences_that_end_with_the_rows_of_a_table_are_not_interleaved():
     lines = [
@@ -278,16 +250,89 @@ def test_scanned_sentences_that_end_with_the_rows_of_a_table_are_not_interleaved
     check_known_issue(" ".join(lines) in " ".join(text.split()), text)
 
 
-@mark_known_issue("a cell with one amount is no list, so the two files have different rows")
-def test_amount_that_becomes_a_word_is_the_only_change(tmp_path):
-    files = [build_docx_row([["Rent", "Heat"], ["$900", value]]) for value in ("$50", "Included")]
-    changes = [(item["old_text"], item["new_text"]) for item in compare_contents(tmp_path, *files)]
-    assert "Included" in str(changes)
-    check_known_issue(changes == [("$50", "Included")], changes)
-
-
 @mark_known_issue("a column of remarks has the same pixels")
 def test_scanned_prose_on_the_baselines_of_a_table_is_not_interleaved():
     text = scan_cells([(72, 700, PROSE), (330, 700, CHARGES[0]), (430, 700, CHARGES[1])])["text"]
     assert "| Heat | $80 |" in text
     check_known_issue(" ".join(PROSE) in " ".join(text.split()), text)
+
+
+@mark_known_issue("the converter does not measure the width of a Word file's text")
+def test_tab_after_a_label_that_passes_a_stop_skips_that_column():
+    row = build_tabbed_line("Doors, windows and all of their frames\tX", [3000, 5000, 7000])
+    text = convert(build_docx(HEADING + row))["text"]
+    assert "frames\t" in text
+    check_known_issue(text.endswith("frames\t\tX"), text)
+
+
+@mark_known_issue("a list without nested bullets has the text of a PDF's list with them")
+def test_first_nested_bullet_is_a_change(tmp_path):
+    files = [f"<html><ul><li>For a fee:{tag}<li>Parking".encode() for tag in ("", "<ul>")]
+    changes = compare_contents(tmp_path, *files)
+    check_known_issue(changes, changes)
+
+
+@mark_known_issue("the text has no notation for a circle")
+def test_circled_option_differs_from_the_other():
+    texts = [
+        convert_options(lambda canvas, x=x: canvas.ellipse(x, 694, x + 30, 714))["text"]
+        for x in (126, 161)
+    ]
+    check_known_issue(texts[0] != texts[1], texts)
+
+
+@mark_known_issue("OCR verifies no script without its language, and no word of two letters")
+@pytest.mark.parametrize(("printed_word", "layer_word"), [("Пётр", "Иван"), ("Ed", "Al")])
+def test_retyped_word_is_omitted_from_an_ocr_layer(printed_word, layer_word):
+    scan = scan_clauses_and_word(printed_word)
+    text = read_searchable_scan(scan, draw_clauses_and_word, word=layer_word)
+    assert text.startswith(CLAUSE[0])
+    check_known_issue(not text.endswith(layer_word), text)
+
+
+@mark_known_issue("the word has the ink of print, or OCR reads it through the scribble")
+def test_short_scribbled_word_is_omitted_from_an_ocr_layer():
+    word = read_scribbled_word("Ray")
+    check_known_issue(word == "[illegible]", word)
+
+
+@mark_known_issue("only a bullet is a parent, since a text file indents any list below a number")
+def test_bullet_that_leaves_a_numbered_item_is_a_change(tmp_path):
+    files = [
+        f"<html><ol><li>For a fee:<ul><li>Cleaning{tags}<li>Parking".encode()
+        for tags in ("", "</ul></ol><ul>")
+    ]
+    changes = compare_contents(tmp_path, *files)
+    check_known_issue(changes, changes)
+
+
+@mark_known_issue("an English line between two Hebrew words is drawn the same")
+def test_hebrew_line_with_more_latin_letters_in_visual_order_keeps_its_order():
+    text = convert(draw_visual_lines([MIXED_VISUAL_LINE]))["text"]
+    assert sorted(text.split()) == sorted(MIXED_LINE.split())
+    check_known_issue(text == MIXED_LINE, text)
+
+
+@mark_known_issue("LibreOffice ends an RTF deletion only with its group")
+@pytest.mark.parametrize("reset", [r"\deleted0", r"\plain"])
+def test_rtf_deletion_ends_at_a_reset(reset: str) -> None:
+    text = convert(rf"{{\rtf1 May \deleted not{reset}  sublet.\par}}".encode())["text"]
+    assert text.startswith("May [deleted: not")
+    check_known_issue(text.endswith("] sublet."), text)
+
+
+@mark_known_issue("a row with one gap, as wide as the prose beside it, equals a justified line")
+def test_table_in_a_narrow_justified_column_keeps_its_cells(tmp_path):
+    sentence = "The parties shall bear the costs of the premises as the following table shows. "
+    prose = build_paragraph(2 * sentence, properties='<w:jc w:val="both"/>')
+    tab_stops = '<w:tabs><w:tab w:val="right" w:pos="3400"/></w:tabs>'
+    rows = [("Description ", "Amount"), ("Telecommunications ", "6,293.00"), ("Heating ", "$50")]
+    table = "".join(
+        build_paragraph(label, "<w:r><w:tab/></w:r>", value, properties=tab_stops)
+        for label, value in rows
+    )
+    section = '<w:sectPr><w:pgSz w:w="5400" w:h="15840"/><w:pgMar w:left="1000" w:right="1000" '
+    section += 'w:top="1440" w:bottom="1440"/></w:sectPr>'
+    (path := tmp_path / "lease.docx").write_bytes(build_docx(prose + table + prose + section))
+    text = convert(export_with_libreoffice([path], "pdf")[0])["text"]
+    check_known_issue("| Description | Amount |" in text, text)

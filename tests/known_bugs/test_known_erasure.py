@@ -4,10 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, create_key
 from known_issues import check_known_issue, mark_known_issue
-from library_support import LibraryUser
 from local_cluster import wait_until
 from records.test_later_turns import continue_chat, create_turn
-from review_support import COLUMNS, DOCUMENTS
 from seqsplit_client import Client
 
 
@@ -46,17 +44,3 @@ def test_deletion_of_a_turn_names_an_old_follow_up_with_a_summary(cluster):
         )
     later_turns = client.delete_record(turn_id)["later_turns"]
     check_known_issue(not later_turns["is_complete"], later_turns)
-
-
-@mark_known_issue("the removal erases the row's steps, and keeps its results")
-def test_row_that_is_added_again_has_readable_steps(cluster):
-    user, path = LibraryUser(cluster, "Ana"), "/v1/reviews/rev_leases"
-    for documents in (DOCUMENTS, DOCUMENTS[1:], DOCUMENTS):
-        user.request_json("PUT", path, {"documents": documents, "columns": COLUMNS})
-        results = user.request_json("POST", f"{path}/run", {})["results"]
-    statuses = set()
-    for response_id in [item for result in results for item in result["response_ids"]]:
-        with user.open_url("GET", f"/v1/records/{response_id}") as response:
-            statuses.add(response.status)
-    assert 200 in statuses
-    check_known_issue(statuses == {200}, statuses)

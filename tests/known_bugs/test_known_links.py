@@ -1,9 +1,9 @@
-"""The known issue in README.md that concerns large settings on slow links."""
+"""The known issues in README.md that concern slow and broken links."""
 
 import os
 
 import pytest
-from known_issues import check_known_issue, mark_known_issue
+from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 from models.test_self_calibration import SETTINGS_PATH
 from recovery.test_links import get_node, start_testbed
 
@@ -23,3 +23,10 @@ def test_large_setting_is_stored_over_slow_links():
         ):
             check_known_issue(response.status != 503, response.read())
             assert response.status == 200
+
+
+@mark_known_issue("only a node's own reply ends the wait for its lease")
+def test_change_beside_a_cut_link_takes_less_than_a_lease():
+    output = run_disabled_test("catalog_test", "ChangeBesideACutLinkIsConfirmed*")
+    check_known_issue("it awaits the end of a lease" not in output, output)
+    assert "PASSED  ] 1 test" in output

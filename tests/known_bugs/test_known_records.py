@@ -22,3 +22,10 @@ def test_merge_adds_more_entries_than_a_frame_holds():
     output = run_disabled_test("catalog_test", "MergeAddsMoreEntriesThanAFrameHolds")
     check_known_issue("a message exceeds a frame" not in output, output)
     assert "PASSED  ] 1 test" in output
+
+
+@mark_known_issue("one request has all registry entries of a merge's input")
+def test_merge_sends_a_registry_that_exceeds_a_request():
+    output = run_disabled_test("restore_test", "BatchesOfALargeRegistryFitAMergeRequest")
+    check_known_issue("a batch exceeds a request" not in output, output)
+    assert "PASSED  ] 1 test" in output

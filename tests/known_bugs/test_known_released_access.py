@@ -13,7 +13,7 @@ from known_issues import check_known_issue, mark_known_issue
 from library.test_file_contexts import TEXT_BYTE_COUNT, generate_text
 from library_support import LibraryUser
 from local_cluster import LocalCluster, wait_until
-from reviews.test_removed_rows import LEASE, PATH, SALARIES, list_step_ids, write_table
+from reviews.test_removed_rows import SALARIES
 from sign_in.test_restored_credentials import restore_and_confirm
 
 pytestmark = test_released_library.pytestmark
@@ -21,7 +21,7 @@ pytestmark = test_released_library.pytestmark
 
 @pytest.fixture(scope="module")
 def office(tmp_path_factory):
-    """Release 0.3.0 has stored a table and a review, and still runs on `old_node`."""
+    """Release 0.3.0 has stored a review, and still runs on `old_node`."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(local_cluster, "BINARY_PATH", test_released_library.RELEASED_BINARY_PATH)
         directory = tmp_path_factory.mktemp("released") / "cluster"
@@ -30,9 +30,6 @@ def office(tmp_path_factory):
             ana.validate_reply = ben.validate_reply = lambda *arguments: None
             matter_id = ana.create_matter()
             ana.set_member(matter_id, ben, "edit")
-            memo_id = ana.upload_file(matter_id, b"The code is 0815.")["id"]
-            write_table(ana, [LEASE, SALARIES, {"file_id": memo_id}], matter_id=matter_id)
-            ana.request_json("POST", f"{PATH}/run", {}, matter_id=matter_id)
             # The first request of `ask` by sections.
             body = {"documents": [SALARIES], "question": "Salary?"}
             ana.request_json("PUT", f"/v1/reviews/rev_{uuid.uuid4().hex}", body)
@@ -40,29 +37,12 @@ def office(tmp_path_factory):
             upgrade_nodes(cluster, cluster.nodes[:1])
             wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
             old_node = cluster.nodes[1]
-            yield SimpleNamespace(
-                ana=ana, ben=ben, matter_id=matter_id, memo_id=memo_id, old_node=old_node
-            )
-
-
-@mark_known_issue("no index links a step of 0.3.0 to its document")
-@pytest.mark.parametrize("text", ["0815", "471100"], ids=["stored file", "attached file"])
-def test_deletion_of_a_document_erases_its_steps(office, text):
-    ana, options = office.ana, {"matter_id": office.matter_id}
-    step_ids = set(list_step_ids(ana, text, **options))
-    assert step_ids
-    if text == "0815":
-        ana.delete_file(office.matter_id, office.memo_id)
-    else:
-        write_table(ana, [LEASE], **options)
-    step_ids &= {item["id"] for item in ana.request_json("GET", "/v1/records", **options)["data"]}
-    check_known_issue(not step_ids, step_ids)
+            yield SimpleNamespace(ana=ana, ben=ben, matter_id=matter_id, old_node=old_node)
 
 
 @mark_known_issue("its ID has the form of those that programs choose")
 def test_review_of_a_killed_ask_expires(office):
-    reviews = office.ana.request_json("GET", "/v1/reviews")["data"]
-    (review,) = [item for item in reviews if not PATH.endswith(item["id"])]
+    (review,) = office.ana.request_json("GET", "/v1/reviews")["data"]
     check_known_issue(review.get("expires_at"), review)
 
 

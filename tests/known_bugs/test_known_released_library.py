@@ -7,6 +7,7 @@ from backups.test_library_released_nodes import upgrade_nodes
 from known_issues import check_known_issue, mark_known_issue
 from library.test_library_outages import stop_and_await_nodes
 from records.test_record_safety import wait_until_restored
+from sync_support import SyncedDirectory
 
 pytestmark = test_released_library.pytestmark
 start_released_cluster = test_released_library.start_released_cluster
@@ -36,6 +37,23 @@ def test_survivor_deletes_a_checklist(start_released_cluster, start_cluster, tmp
     new.run_command("merge", old.nodes[0].data_dir)
     names = editor.list_names("checklists")
     check_known_issue(names == {}, names)
+
+
+@mark_known_issue("0.3.0 writes the same marker for a synced file's replacement and its deletion")
+def test_survivor_deletes_a_synced_file(start_released_cluster, start_cluster, tmp_path):
+    old, editor = start_released_cluster(node_count=4)
+    directory = SyncedDirectory(old, tmp_path / "contracts", editor.user)
+    directory.write_files("lease.txt", "memo.txt")
+    test_released_library.run_released_sync(directory)
+    old.run_command("backup", "--output", tmp_path / "office.backup")
+    (directory.path / "memo.txt").unlink()
+    test_released_library.run_released_sync(directory)
+    stop_nodes(old)
+    new = restore_cluster(start_cluster, "new", tmp_path / "office.backup", editor.user)
+    new.run_command("merge", old.nodes[0].data_dir)
+    paths = directory.list_paths()
+    assert "lease.txt" in paths
+    check_known_issue(paths == ["lease.txt"], paths)
 
 
 @mark_known_issue("a node of 0.3.0 does not report the members that were off during its handover")

@@ -7,25 +7,23 @@ from clock_support import restart_with_clock_offset
 from known_issues import check_known_issue, mark_known_issue, poll_until
 from library_support import LibraryUser
 from local_cluster import wait_until
-from store_support import has_stored_bytes, wait_for_record_key
+from store_support import has_stored_bytes
 
 
-@mark_known_issue("the catalog is not encrypted, and no node writes a set-aside database")
-def test_deletion_of_a_matter_erases_its_name_in_a_set_aside_store(start_cluster):
+@mark_known_issue("a row that fails its checksum has no reliable owner, and is not overwritten")
+def test_deletion_of_a_matter_erases_its_name_in_a_corrupt_row_of_a_set_aside_store(start_cluster):
     cluster = start_cluster()
     ana, node = LibraryUser(cluster, "Ana"), cluster.nodes[2]
     matter_id = ana.create_matter("Zenith merger")
     wait_until(lambda: has_stored_bytes(node, b"Zenith merger"))
     node.stop(signal.SIGINT)  # Moves the write-ahead log's rows into the database.
-    cluster.start_node(node)
-    wait_for_record_key(node, node.complete_chat()["id"])
-    node.stop()
-    Path(node.data_dir, "records.db-wal").unlink()
+    database = Path(node.data_dir, "records.db")
+    database.write_bytes(database.read_bytes().replace(b"Zenith merger", b"Zenith murger"))
     cluster.start_node(node, wait_until_ready=False)
     (path,) = wait_until(lambda: list(Path(node.data_dir).glob("set-aside/2*/records.db")), 120)
     matter_path = f"/v1/vector_stores/{matter_id}"
     wait_until(lambda: ana.open_url("DELETE", matter_path).status in (200, 404), 120)
-    is_erased = poll_until(lambda: b"Zenith merger" not in path.read_bytes(), 3)
+    is_erased = poll_until(lambda: b"Zenith" not in path.read_bytes(), 3)
     check_known_issue(is_erased, "the set-aside store has the matter's name")
 
 

@@ -3,13 +3,16 @@
 import contextlib
 import http.client
 import json
+import resource
+import signal
 import time
 import urllib.parse
 from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, create_openai_client, read_events
-from audit_support import list_entries, select_fields, wait_for_entries
+from audit_support import AUDIT_PATH, list_entries, select_fields, wait_for_entries
+from backups.restore_support import start_nodes
 from library_support import LibraryUser, build_file_question
 from local_cluster import wait_until
 
@@ -163,3 +166,48 @@ def test_reads_just_before_a_crash_are_logged(start_cluster):
     assert wait_for_names(ana, "file.download", 10) == 10 * [(None, "a.txt")]
     assert wait_for_names(ana, "file.read") == [(None, "a.txt")]
     wait_until(lambda: not any(path.exists() for path in spool_paths))
+
+
+def test_reads_with_full_disks_are_logged_after_a_reboot(start_cluster):
+    cluster = start_cluster(node_count=2)
+    stopped_node, crashed_node = cluster.nodes
+    ana = LibraryUser(cluster, "Ana")
+    file_id = ana.upload_file(None, b"The rent is 900.", purpose="seqsplit.data")["id"]
+
+    def list_spool_paths(node):
+        spool_id = Path(node.data_dir, "audit-spool-id").read_text()
+        return list(Path("/dev/shm").glob(f"seqsplit-audit-{spool_id}-*"))
+
+    def has_reserved_entries(node):
+        return any(Path(node.data_dir, "audit-reserve").read_bytes())
+
+    def has_confirmed_all_entries(node):
+        return not list_spool_paths(node) and not has_reserved_entries(node)
+
+    def wait_for_actions(action, entry_count):
+        def list_complete_page():
+            with stopped_node.open_url(f"{AUDIT_PATH}?action={action}") as response:
+                page = json.load(response)
+            return page.get("is_complete") and len(page["data"]) >= entry_count and page["data"]
+
+        return wait_until(list_complete_page, 120)
+
+    wait_for_actions("node.start", 2)
+    for node in cluster.nodes:
+        node.stop(signal.SIGTERM)
+        node.command = ["sh", "-c", 'trap "" XFSZ && exec "$@"', "sh", *node.command]
+    start_nodes(cluster)
+    wait_for_actions("node.start", 4)
+    wait_until(lambda: all(map(has_confirmed_all_entries, cluster.nodes)), 120)
+    for node in cluster.nodes:  # Only writes to the start of a file succeed, so no store's do.
+        resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (1024, 1024))
+    ana.download_file(file_id, node=crashed_node)
+    wait_until(lambda: has_reserved_entries(crashed_node), 120)
+    ana.download_file(file_id, node=stopped_node)
+    stopped_node.stop(signal.SIGTERM)
+    crashed_node.stop()
+    for path in [*list_spool_paths(stopped_node), *list_spool_paths(crashed_node)]:
+        path.unlink()  # As a reboot does.
+    start_nodes(cluster)
+    assert select_fields(wait_for_actions("file.download", 2), *NAMES) == 2 * [(None, "a.txt")]
+    wait_until(lambda: all(map(has_confirmed_all_entries, cluster.nodes)), 120)

@@ -160,6 +160,27 @@ def test_keyed_repeat_gets_its_response_after_the_deletion_of_its_file(cluster, 
     send_request(body | {"temperature": 0.25}, 404)
 
 
+@pytest.mark.parametrize("loss", ["matter", "membership"])
+def test_keyed_repeat_of_a_search_gets_its_response_without_its_matter(cluster, editor, loss):
+    editor.upload_file("lease.txt", "The rent is 100.")
+    ben, options = LibraryUser(cluster, "Ben"), {"headers": {"Idempotency-Key": "first"}}
+    editor.user.set_member(editor.matter_id, ben, "read")
+    tool = {"type": "file_search", "vector_store_ids": [editor.matter_id]}
+    body = {"input": "What is the rent?", "tools": [tool], "max_output_tokens": 16}
+    response = ben.request_json("POST", "/v1/responses", body, **options)
+    if loss == "matter":
+        editor.user.request_json("DELETE", f"/v1/vector_stores/{editor.matter_id}")
+    else:
+        editor.user.set_member(editor.matter_id, ben, None)
+    repeat = ben.request_json("POST", "/v1/responses", body, **options)
+    assert (repeat["id"], repeat["output"]) == (response["id"], response["output"])
+    with ben.open_url("POST", "/v1/responses", body | {"stream": True}, **options) as stream:
+        events = [json.loads(line[6:]) for line in stream if line.startswith(b"data: {")]
+    assert events[-1]["response"]["output"] == response["output"]
+    ben.request_json("POST", "/v1/responses", body | {"input": "Term?"}, 404, **options)
+    ben.request_json("POST", "/v1/responses", body, 404, headers={"Idempotency-Key": "second"})
+
+
 def test_attribute_updates_leave_no_record_each(start_cluster):
     cluster = start_cluster(node_count=2)
     editor = MatterEditor(LibraryUser(cluster, "Ana"))

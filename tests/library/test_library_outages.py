@@ -86,3 +86,12 @@ def test_three_of_six_nodes_confirm_no_change_of_a_version_that_they_can_lack(st
     editor.set_file_state(file_id, "signed", expected_status=503)
     for path in ("/v1/checklists", editor.files_path, f"{editor.files_path}/{file_id}"):
         editor.request_json("GET", path, None, 503)
+
+    # A matter is in the registry, so only the counts of its files can be incomplete.
+    user, path = editor.user, f"/v1/vector_stores/{editor.matter_id}"
+    assert user.request_json("POST", path, {"name": "During"})["name"] == "During"
+    file_counts = user.request_json("GET", path)["file_counts"]
+    assert file_counts["is_complete"] is False and file_counts["total"] in (1, 2)
+    new_matter_id = user.create_matter()
+    matters = user.request_json("GET", "/v1/vector_stores")["data"]
+    assert {matter["id"] for matter in matters} == {editor.matter_id, new_matter_id}

@@ -218,7 +218,7 @@ def count_sessions(node):
     return sum(member["generating_session_count"] for member in node.get_members().values())
 
 
-@pytest.mark.parametrize("loss", ["program key", "directory", "key", "membership", "role"])
+@pytest.mark.parametrize("loss", ["program key", "directory", "key", "purge", "membership", "role"])
 def test_background_response_stops_when_its_author_loses_access(slow_cluster, loss):
     ana, ben, matter_id = create_shared_matter(slow_cluster)
     if loss in ("program key", "directory"):
@@ -236,13 +236,23 @@ def test_background_response_stops_when_its_author_loses_access(slow_cluster, lo
         slow_cluster.run_command("directory", "remove")
     elif loss == "key":
         ana.node.request_json(f"/v1/admin/keys/{ben.id}", method="DELETE")
+    elif loss == "purge":
+        slow_cluster.run_command("people", "purge", ben.id)
     else:
         ana.set_member(matter_id, ben, "read" if loss == "role" else None)
     wait_until(lambda: count_sessions(ana.node) == 0, 15)
     if loss == "directory":
         slow_cluster.accounts.configure_cluster(slow_cluster)
-    reader, path = ana if matter_id else ben, f"/v1/responses/{response_id}/cancel"
-    assert reader.request_json("POST", path, {}, matter_id=matter_id)["status"] == "cancelled"
+    reader, path = ana if matter_id else ben, f"/v1/responses/{response_id}"
+
+    def get_status(method, suffix="", body=None):
+        return reader.request_json(method, path + suffix, body, matter_id=matter_id)["status"]
+
+    if loss in ("program key", "purge"):
+        wait_until(lambda: get_status("GET") == "cancelled")
+    elif loss != "directory":
+        assert get_status("GET") == "in_progress"
+    assert get_status("POST", "/cancel", {}) == "cancelled"
 
 
 def test_removal_of_the_directory_ends_a_stream(slow_cluster):

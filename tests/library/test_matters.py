@@ -2,10 +2,11 @@
 
 import json
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body
-from library_support import LibraryUser, build_file_question
+from library_support import LibraryUser, build_file_question, encode_form
 from local_cluster import wait_until
 
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:1500]
@@ -149,6 +150,38 @@ def test_private_follow_up_keeps_the_shared_context_only_for_a_member(ana, ben):
     assert count_cached_tokens() > MIN_SHARED_TOKEN_COUNT
     ana.set_member(matter_id, ben, None)
     assert count_cached_tokens() == 0
+
+
+def test_idempotency_key_from_before_a_rotation_stores_a_file_for_the_new_key(cluster, ana):
+    def upload_file(content):
+        body, headers = encode_form(content, purpose="seqsplit.data")
+        headers["Idempotency-Key"] = "row-1"
+        return ana.request_json("POST", "/v1/files", body, headers=headers)["id"]
+
+    upload_file(b"Rent is 5.")
+    for content in (b"Rent is 5.", b"Rent is 6."):
+        rotation = cluster.nodes[0].request_json(f"/v1/admin/keys/{ana.id}/rotate", {})
+        ana.api_key = rotation["api_key"]
+        file_id = upload_file(content)
+        assert ana.download_file(file_id) == content and upload_file(content) == file_id
+
+
+def test_own_file_is_read_while_a_matters_copy_is_deleted(ana):
+    matter_id, content = ana.create_matter(), bytes(2 << 20)
+    file_id = ana.upload_file(None, content, purpose="seqsplit.data")["id"]
+
+    def delete_copy():
+        path = f"/v1/vector_stores/{matter_id}/files/{file_id}"
+        with ana.open_url("DELETE", path) as response:
+            assert response.status in (200, 404, 503)
+            return response.status != 503
+
+    with ThreadPoolExecutor(1) as executor:
+        for _ in range(3):
+            ana.request_json("POST", f"/v1/vector_stores/{matter_id}/files", {"file_id": file_id})
+            deletion = executor.submit(wait_until, delete_copy, 120)
+            assert len(ana.download_file(file_id)) == len(content)
+            deletion.result()
 
 
 def test_admin_gets_no_access_by_a_rotation_and_reassigns_only_an_orphan(cluster, ana, ben):

@@ -1,6 +1,7 @@
 """`seqsplit sync` makes a matter equal to a directory, and deletes nothing for an absent one."""
 
 import os
+import subprocess
 import tempfile
 
 import pytest
@@ -51,6 +52,20 @@ def test_missing_or_empty_directory_deletes_nothing(directory, tmp_path):
     assert directory.list_paths() == paths
     directory.run_sync("--prune", check=False)
     assert directory.list_paths() == ["a.txt", "linked/c.txt"]
+
+
+def test_new_subdirectory_at_the_same_path_deletes_only_with_prune(directory, tmp_path):
+    directory.write_files("index.txt", "acme/lease.txt", "acme/memo.txt", "acme/signed.txt")
+    directory.run_sync()
+    (directory.path / "acme").rename(tmp_path / "moved")
+    directory.write_files("acme/lease.txt", "acme/memo.txt", "acme/scan.txt")
+    assert "acme/signed.txt" in directory.run_sync().stderr
+    (directory.path / "acme/memo.txt").unlink()
+    directory.run_sync()
+    paths = ["acme/lease.txt", "acme/scan.txt", "index.txt"]
+    assert directory.list_paths() == sorted([*paths, "acme/signed.txt"])
+    directory.run_sync("--prune")
+    assert directory.list_paths() == paths
 
 
 def test_file_that_is_saved_into_an_unmounted_directory_deletes_nothing(directory, tmp_path):
@@ -146,3 +161,70 @@ def test_watch_resumes_an_interrupted_run_and_outlasts_a_node(start_cluster, tmp
     directory.write_files("new.txt")
     wait_until(lambda: directory.list_paths() == [*paths[1:], "new.txt"], 60)
     watcher.terminate()  # It ignores SIGINT if the tests run as a background job.
+
+
+def test_matter_name_with_a_control_character_selects_one_matter(directory):
+    directory.path.mkdir(exist_ok=True)
+    directory.arguments[directory.arguments.index("Acme")] = "Acme\r"
+    for _ in range(2):
+        directory.run_sync(check=False)
+    assert len(directory.user.list_matter_ids()) == 1
+
+
+def test_two_directories_with_one_encoded_path_stop_no_other_file(directory):
+    directory.write_files(os.fsdecode(b"M\xfcller/a.txt"))
+    directory.run_sync()
+    for name in ("M%FCller/b.txt", "new.txt"):
+        directory.write_files(name)
+        assert "rename one of them" in directory.run_sync(check=False).stderr
+    assert directory.list_paths() == ["M%FCller/a.txt", "M%FCller/b.txt", "new.txt"]
+
+
+def test_two_names_with_one_encoded_path_fail_and_replace_nothing(directory):
+    directory.write_files("a.txt", "M%FCller.txt")
+    directory.run_sync()
+    texts = directory.list_texts()
+    directory.write_files(os.fsdecode(b"M\xfcller.txt"))
+    result = directory.run_sync("--prune", check=False)
+    assert result.returncode == 1 and "M%FCller.txt: a file whose name" in result.stderr
+    assert directory.list_texts() == texts
+
+
+def test_file_that_vanishes_beside_an_unreadable_directory_is_kept_until_prune(directory):
+    directory.write_files("a.txt", "b.txt", "c.txt")
+    directory.run_sync()
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    for source_name, name, flags, expected_paths in [
+        ("c.txt", "lost+found", [], ["a.txt", "b.txt"]),
+        ("b.txt", "private", [], ["a.txt", "b.txt"]),
+        (None, "private", ["--prune"], ["a.txt"]),
+    ]:
+        if source_name:
+            (directory.path / source_name).unlink()
+        (directory.path / name).mkdir(exist_ok=True)
+        (directory.path / name).chmod(0)
+        subprocess.run([*prefix, *directory.build_command(*flags)])
+        (directory.path / name).chmod(0o755)
+        assert directory.list_paths() == expected_paths
+
+
+def test_file_that_moves_into_a_directory_without_the_search_permission_is_kept(directory):
+    directory.write_files("a.txt", "b.txt")
+    directory.run_sync()
+    (directory.path / "private").mkdir()
+    (directory.path / "b.txt").rename(directory.path / "private/b.txt")
+    (directory.path / "private").chmod(0o644)
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    subprocess.run([*prefix, *directory.build_command()])
+    (directory.path / "private").chmod(0o755)
+    assert directory.list_paths() == ["a.txt", "b.txt"]
+
+
+@pytest.mark.parametrize(("name", "expected_status"), [("lost+found", 0), ("private", 1)])
+def test_only_an_unreadable_lost_and_found_is_no_failure(directory, name, expected_status):
+    directory.write_files("a.txt")
+    (directory.path / name).mkdir(mode=0)
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    status = subprocess.run([*prefix, *directory.build_command()]).returncode
+    (directory.path / name).rmdir()
+    assert (status, directory.list_paths()) == (expected_status, ["a.txt"])

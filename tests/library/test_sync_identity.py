@@ -52,6 +52,19 @@ def test_renamed_file_keeps_its_id_text_and_attributes(directory):
         assert [hit["filename"] for hit in hits] == names
 
 
+def test_another_key_of_the_person_continues_the_sync(directory):
+    directory.write_files("a.txt", "b.txt")
+    directory.run_sync()
+    file_id = directory.map_paths_to_ids()["a.txt"]
+    path = f"/v1/admin/keys/{directory.user.id}/rotate"
+    key = directory.user.node.request_json(path, {"hand_over_records": True})
+    directory.user.api_key = directory.arguments[-1] = key["api_key"]
+    (directory.path / "a.txt").rename(directory.path / "c.txt")
+    (directory.path / "b.txt").unlink()
+    assert directory.run_sync().stdout == "1 files: 0 uploaded, 1 moved, 1 deleted, 0 failed\n"
+    assert directory.map_paths_to_ids() == {"c.txt": file_id}
+
+
 def test_version_with_text_follows_its_renamed_successor(directory):
     directory.write_files("a.txt", "b.txt")
     directory.run_sync()
@@ -60,6 +73,16 @@ def test_version_with_text_follows_its_renamed_successor(directory):
     (directory.path / "a.txt").rename(directory.path / "c.txt")
     directory.run_sync()
     assert directory.list_paths() == ["b.txt", "c.txt", "c.txt"]
+
+
+def test_version_with_text_does_not_follow_an_empty_file_with_another_name(directory):
+    directory.write_files("Acme/other.txt", "Acme/lease.txt")
+    directory.run_sync()
+    (directory.path / "Acme/lease.txt").write_text("")
+    directory.run_sync()
+    (directory.path / "Acme/lease.txt").rename(directory.path / "New Text Document.txt")
+    directory.run_sync()
+    assert directory.list_paths() == ["Acme/other.txt", "New Text Document.txt"]
 
 
 def test_corrected_encoding_converts_only_the_files_that_depend_on_it(directory):

@@ -21,7 +21,7 @@ def directory(cluster, tmp_path):
     return SyncedDirectory(cluster, tmp_path / "contracts")
 
 
-def run_mounted(directory, mount_command, script):
+def run_mounted(directory, mount_command, script, flags=("--prune",)):
     """Returns the errors of `script`, which runs in the mounted directory with a sync as "$@"."""
     directory.path.mkdir(exist_ok=True)
     script = (
@@ -30,7 +30,7 @@ def run_mounted(directory, mount_command, script):
     )
     command = ["unshare", "--mount", "sh", "-c", script, directory.path]
     result = subprocess.run(
-        [*command, *directory.build_command("--prune")], capture_output=True, text=True
+        [*command, *directory.build_command(*flags)], capture_output=True, text=True
     )
     if result.returncode == MOUNT_FAILURE_STATUS and not directory.user.list_matter_ids():
         pytest.skip(f"cannot mount: {result.stderr}")
@@ -113,6 +113,28 @@ def test_cloned_drive_deletes_nothing(directory, has_same_image_path):
     errors = run_mounted(directory, f"mount -o loop {clone}", 'echo 3 >clone.txt; "$@"; "$@"')
     assert directory.list_paths() == ["a.txt", "b.txt", "b.txt", "clone.txt", "first.txt"]
     assert "first.txt" in errors
+
+
+def test_prune_keeps_the_files_of_a_drive_whose_mount_point_is_removed(directory):
+    script = (
+        "echo 1 >a.txt; mkdir usb; mount -t tmpfs drive usb; echo 2 >usb/will.txt; "
+        'mkdir ../target; echo 3 >../target/deed.txt; ln -s ../../target usb/link; "$@"; '
+        'umount usb; rmdir usb; "$@"'
+    )
+    assert "usb/will.txt" in run_mounted(directory, "mount -t tmpfs share", script)
+    assert directory.list_paths() == ["a.txt", "usb/link/deed.txt", "usb/will.txt"]
+
+
+@pytest.mark.parametrize("new_path", ["2026/new.txt", "2026/may/new.txt"])
+def test_new_subdirectory_of_a_fuse_mount_deletes_nothing(directory, tmp_path, new_path):
+    directory.write_files("a.txt", "2026/lease.txt", "kept/b.txt", "kept/c.txt")
+    share = directory.path.rename(tmp_path / "share")
+    script = (
+        f'"$@"; mv 2026 ../archive; mkdir -p {Path(new_path).parent}; echo 1 >{new_path}; '
+        'rm kept/c.txt; "$@"; "$@"'
+    )
+    assert "2026/lease.txt" in run_mounted(directory, f"bindfs {share}", script, flags=())
+    assert directory.list_paths() == ["2026/lease.txt", new_path, "a.txt", "kept/b.txt"]
 
 
 def test_fuse_mount_with_the_same_source_name_deletes_nothing(directory, tmp_path):

@@ -3,8 +3,10 @@
 import contextlib
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
 from local_cluster import open_url, run_seqsplit
 from sync_support import SyncedDirectory
 
@@ -59,6 +61,47 @@ def test_sync_converges_if_another_client_deletes_the_replacement(cluster, tmp_p
         run_seqsplit(*arguments)
     assert deleted_ids
     assert directory.list_texts() == ["Amended"]
+
+
+@pytest.mark.parametrize("order", ["first", "second", "simultaneous"])
+def test_syncs_that_move_equal_files_to_one_path_leave_one_copy(cluster, tmp_path, order):
+    first = SyncedDirectory(cluster, tmp_path / "first")
+    directories = [first, SyncedDirectory(cluster, tmp_path / "second", first.user)]
+    for directory in directories:
+        directory.write_files("common.txt")
+        path = directory.path / f"{directory.path.name}.txt"
+        path.write_text("Lease")
+        directory.run_sync()
+        path.rename(directory.path / "lease.txt")
+    barrier = threading.Barrier(2, timeout=60)
+    end_events = {directory.path.name: threading.Event() for directory in directories}
+
+    def run_sync(directory):
+        """Both plan before either moves. Unless `order` names one, both also see both copies."""
+        step_count = 0
+
+        def delay_request(method, _path):
+            nonlocal step_count
+            if (step_count, method) not in [(0, "POST"), (1, "GET")]:
+                return
+            step_count += 1
+            if method == "POST" or order not in end_events:
+                barrier.wait()
+            if method == "POST" and order in end_events and order != directory.path.name:
+                end_events[order].wait(60)
+
+        with start_proxy(directory, on_request=delay_request) as arguments:
+            run_seqsplit(*arguments)
+        end_events[directory.path.name].set()
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(run_sync, directories))
+    assert first.list_paths() == ["common.txt", "lease.txt"]
+    assert [len(file["sync_sources"]) for file in first.list_files()] == [2, 2]
+    for directory, paths in zip(directories, [["lease.txt"], []], strict=True):
+        (directory.path / "lease.txt").unlink()
+        directory.run_sync()
+        assert first.list_paths() == ["common.txt", *paths]
 
 
 def test_large_files_do_not_share_the_link(cluster, tmp_path):

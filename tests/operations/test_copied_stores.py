@@ -31,6 +31,19 @@ def switch_to_copy(node):
     Path(node.data_dir + ".copy").rename(node.data_dir)
 
 
+def restart_all_nodes(cluster, change_directory):
+    run_only(cluster, [])
+    for node in cluster.nodes:
+        change_directory(node)
+    run_only(cluster, cluster.nodes)
+    wait_until(lambda: all(node.is_ready() for node in cluster.nodes), 120)
+
+
+def start_from_copies(cluster):
+    restart_all_nodes(cluster, switch_to_copy)
+    wait_until(lambda: cluster.run_command("keys", "confirm", "--all", check=False).stdout)
+
+
 def list_set_aside_stores(node):
     return list(Path(node.data_dir).glob("set-aside/2*"))
 

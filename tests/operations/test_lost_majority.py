@@ -84,7 +84,7 @@ def test_returning_majority_accepts_no_key_that_its_successor_revoked(
                 assert response.status != 200
         return all(process.poll() == 1 for process in processes)
 
-    wait_until(have_all_exited)
+    wait_until(have_all_exited, 12)
     resumption.join()
     assert key["id"] not in run_seqsplit("keys", "list", *successor.config).stdout
 

@@ -8,6 +8,7 @@ from api_support import SLOW_MODEL
 from backups.restore_support import stop_nodes
 from library_support import LibraryUser
 from local_cluster import wait_until
+from review_support import COLUMNS, DOCUMENTS
 from store_support import find_record_key, has_stored_bytes
 
 PATH = "/v1/reviews/rev_leases"
@@ -46,6 +47,20 @@ def test_removal_of_a_row_erases_its_steps(cluster, is_in_matter):
     write_table(ana, [LEASE, SALARIES], "Is there a deposit?", **options)
     ana.request_json("POST", f"{PATH}/run", {}, **options)
     assert list_step_ids(ana, "471100", **options)
+
+
+def test_row_that_is_added_again_has_readable_steps(cluster):
+    ana = LibraryUser(cluster, "Ana")
+    for _ in range(9):  # The last run merges the files of results.
+        for documents in (DOCUMENTS[1:], DOCUMENTS):
+            ana.request_json("PUT", PATH, {"documents": documents, "columns": COLUMNS})
+        review = ana.request_json("POST", f"{PATH}/run", {})
+        assert ana.request_json("GET", PATH) == review
+        assert len(review["results"]) == len(DOCUMENTS)
+        for result in review["results"]:
+            assert result["response_ids"]
+            for response_id in result["response_ids"]:
+                ana.request_json("GET", f"/v1/records/{response_id}")
 
 
 def test_run_stores_no_step_of_a_row_that_is_removed_meanwhile(start_cluster):

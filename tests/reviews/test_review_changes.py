@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from library_support import LibraryUser
-from review_support import MatterEditor
+from review_support import COLUMNS, DOCUMENTS, MatterEditor
 
 
 @pytest.fixture
@@ -43,6 +43,45 @@ def test_only_one_edit_of_a_revision_succeeds(cluster, editor, kind, object_id):
     assert editor.list_names(kind) == {object_id: winner.id}
     editor.request_json("DELETE", f"/v1/{kind}/{object_id}")
     write_object(object_id, "Outdated", query, expected_status=409)
+
+
+def test_edit_removes_no_more_verdicts_than_its_limit(editor):
+    table = editor.write_table("rev_1", "Table")
+    for row_index, verdict in [(0, "pass"), (1, "fail"), (2, "fail"), (2, None)]:
+        editor.write_verdict(table, row_index, verdict)
+    path = "/v1/reviews/rev_1?max_removed_verdict_count="
+    body = {"documents": DOCUMENTS[:1], "columns": COLUMNS}
+    for count, expected_status in [("x", 400), (-1, 400), (0, 409)]:
+        editor.request_json("PUT", f"{path}{count}", body, expected_status)
+    assert editor.read_verdicts("rev_1").keys() == {0, 1, 2}
+    for count in (1, 0):  # The repeat removes nothing.
+        editor.request_json("PUT", f"{path}{count}", body)
+    assert editor.read_verdicts("rev_1").keys() == {0}
+
+
+def test_verdict_and_a_simultaneous_removal_of_its_cell_do_not_both_succeed(cluster, editor):
+    def send_request(node, path, body):
+        with editor.user.open_url("PUT", path, body, editor.matter_id, node=node) as response:
+            return response.status
+
+    for index in range(4):
+        table = editor.write_table(f"rev_{index}", "Table")
+        path = f"/v1/reviews/{table['id']}"
+        cell_id = f"{table['documents'][0]['id']}-{table['columns'][0]['id']}"
+        paths = [f"{path}?max_removed_verdict_count=0", f"{path}/verdicts/{cell_id}"]
+        bodies = [{"documents": DOCUMENTS[1:], "columns": COLUMNS}, {"verdict": "fail"}]
+        with ThreadPoolExecutor(2) as executor:
+            statuses = list(executor.map(send_request, cluster.nodes, paths, bodies))
+        assert statuses != [200, 200]
+
+
+def test_only_a_different_verdict_conflicts_with_an_unseen_one(cluster, editor):
+    colleague = MatterEditor(LibraryUser(cluster, "Ben"), editor.matter_id)
+    editor.user.set_member(editor.matter_id, colleague.user, "edit")
+    cell_id = colleague.write_verdict(editor.write_table("rev_1", "Table"), 0, "pass")["cell_id"]
+    path = f"/v1/reviews/rev_1/verdicts/{cell_id}?expected_verdict_revision=0"
+    for verdict, expected_status in [("fail", 409), (None, 409), ("pass", 200)]:
+        editor.request_json("PUT", path, {"verdict": verdict}, expected_status)
 
 
 def test_simultaneous_verdicts_have_one_order(cluster, editor):

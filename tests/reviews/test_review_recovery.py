@@ -8,6 +8,7 @@ import socketserver
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
@@ -43,6 +44,21 @@ def build_ask_command(user, tmp_path, text, *flags):
     (tmp_path / "long.txt").write_text(text)
     command = [BINARY_PATH, "ask", tmp_path / "long.txt", "Summarise it.", *flags]
     return [*command, "--url", user.node.url, "--api-key", user.api_key]
+
+
+def test_step_whose_record_cannot_be_finished_is_made_again(start_cluster):
+    cluster = start_cluster(node_count=2, model="random:tiny,layers=16,positions=2048")
+    ana, path = LibraryUser(cluster, "Ana"), "/v1/reviews/rev_lease"
+    body = {"documents": [{"name": "a.txt", "text": "The rent is 5."}], "question": "Rent?"}
+    ana.request_json("PUT", path, body)
+    with ThreadPoolExecutor(1) as pool:
+        run = pool.submit(ana.request_json, "POST", f"{path}/run", {})
+        step_id = wait_until(lambda: ana.request_json("GET", "/v1/records")["data"])[0]["id"]
+        ana.request_json("POST", f"/v1/records/{step_id}/cancel", {})
+    assert run.result()["status"] == "completed"
+    for result in run.result()["results"]:
+        (response_id,) = result["response_ids"]
+        assert ana.request_json("GET", f"/v1/records/{response_id}")["state"] == "completed"
 
 
 def test_ask_by_sections_keeps_its_deadline(cluster, tmp_path):

@@ -84,11 +84,14 @@ def test_start_tls_replicas_and_other_group_classes(cluster, directory):
     username = accounts[0].username
     directory.add_entry(posix_dn, objectClass="posixGroup", gidNumber="7", memberUid=username)
     directory.add_entry(unique_dn, objectClass="groupOfUniqueNames", uniqueMember=accounts[1].dn)
-    flags = [f"--server=ldaps://127.0.0.1:{reserve_port()}", "--user-group", posix_dn, unique_dn]
-    directory.configure_cluster(cluster, *flags, server=directory.start_tls_url)
+    absent_url = f"ldaps://127.0.0.1:{reserve_port()}"
+    flags = [f"--server={absent_url}", "--user-group", posix_dn, unique_dn]
+    errors = directory.configure_cluster(cluster, *flags, server=directory.start_tls_url).stderr
+    assert absent_url in errors and directory.start_tls_url not in errors
     # The person who existed before is told that other servers now vouch for their account.
     assert [sign_in(node, account.username)["handover_count"] for account in accounts] == [0, 0, 1]
-    assert [line[:2] for line in read_doctor_lines(cluster)] == 3 * ["ok"]
+    checks = [(line.split()[0], absent_url in line) for line in read_doctor_lines(cluster)]
+    assert checks == 3 * [("ok", False), ("warn", True)]
 
 
 def test_sessions_outlast_an_unreachable_directory_until_they_expire(cluster, directory):

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from clock_support import restart_with_clock_offset
+from clock_support import restart_with_clock_offset, wait_for_clock_offset
 from directory_support import LocalDirectory, get_key_status, sign_in
 from known_issues import poll_until
 from local_cluster import LocalCluster, wait_until
@@ -104,7 +104,7 @@ def test_one_clock_before_the_end_date_restores_no_program_key(cluster, node, di
     wait_until(lambda: get_key_status(node, key) == 401)
     for late_node in cluster.nodes:  # Either can run the directory sync.
         set_clock_offset(cluster, "+20d")
-        time.sleep(1.5)  # A node keeps its offset for a second.
+        wait_for_clock_offset(cluster.nodes, 20)
         set_clock_offset(cluster, "+0", [late_node])
         assert not poll_until(lambda: get_key_status(node, key) == 200, 3)
     set_clock_offset(cluster, "+0")

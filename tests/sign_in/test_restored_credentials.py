@@ -206,6 +206,25 @@ def test_merge_keeps_the_later_program_keys_of_both_clusters(
     assert {get_key_status(node, key["api_key"]) for key in old_keys + new_keys} == {200}
 
 
+def test_second_merge_fills_the_slot_that_the_first_has_emptied(
+    cluster, start_cluster, directory, tmp_path
+):
+    node = cluster.nodes[0]
+    session, revoked_key, _ = create_credentials(node, directory)
+    token = session["api_key"]
+    cluster.run_command("backup", "--output", tmp_path / "first")
+    node.request_json(f"/v1/me/keys/{revoked_key['id']}", method="DELETE", api_key=token)
+    cluster.run_command("backup", "--output", tmp_path / "second")
+    next_key = node.request_json("/v1/me/keys", {"name": "Next"}, api_key=token)
+    new = restore_and_confirm(start_cluster, directory, cluster, tmp_path / "first")
+    for sources in (["second", "first"], [cluster.directory, "second", "first"]):
+        for source in sources:
+            new.run_command("merge", tmp_path / source)
+        listed_keys = new.run_command("keys", "list").stdout
+        assert revoked_key["id"] not in listed_keys
+    assert next_key["id"] in listed_keys
+
+
 def list_matter_names(node, api_key):
     matters = node.request_json("/v1/vector_stores", api_key=api_key)["data"]
     return {matter["name"] for matter in matters}
@@ -289,3 +308,52 @@ def test_later_merge_removes_a_copied_membership(
         later_session = sign_in(node, username)
         assert later_session["person_id"] == session["person_id"]
         assert list_matter_names(node, later_session["api_key"]) == expected_names
+
+
+def test_account_joins_the_merged_matters_of_its_other_person_or_has_a_warning(
+    cluster, start_cluster, directory, tmp_path
+):
+    """Ana joins a matter after the first merged backup. The old cluster has ended Ben's sessions,
+    and the new one has revoked Cem's key."""
+    owner = LibraryUser(cluster, "Owner")
+    people = ana, ben, cem = [LibraryUser(cluster, name) for name in ("Ana", "Ben", "Cem")]
+    usernames = [directory.create_account().username for _ in people]
+    matter_id, private_matter_id = owner.create_matter(), owner.create_matter("Private")
+    for person in people:
+        owner.set_member(matter_id, person, "read")
+    cluster.run_command("backup", "--output", tmp_path / "first")
+    for person, username in zip(people, usernames, strict=True):
+        cluster.run_command("people", "link", person.id, username)
+    keys = cluster.nodes[0].request_json("/v1/admin/keys")["data"]
+    cluster.run_command(
+        "keys", "revoke", *(key["id"] for key in keys if key["person_id"] == ben.id)
+    )
+    cluster.run_command("backup", "--output", tmp_path / "second")
+    owner.set_member(owner.create_matter("Later"), ana, "read")
+    cluster.run_command("people", "purge", ben.id)
+    new = restore_and_confirm(start_cluster, directory, cluster, tmp_path / "first")
+    node = owner.node = new.nodes[0]
+    tokens = [sign_in(node, username)["api_key"] for username in usernames]
+    new.run_command("keys", "revoke", cem.id)
+
+    result = new.run_command("merge", tmp_path / "second")
+    assert [list_matter_names(node, token) for token in tokens] == [{"Acme"}, {"Acme"}, set()]
+    assert f"{cem.id}, has been revoked or unlinked here" in result.stdout + result.stderr
+    new.run_command("keys", "rotate", ana.id, "--hand-over-records")
+    owner.set_member(private_matter_id, ana, "read")  # For the holder of that key.
+    new.run_command("merge", cluster.directory)
+    assert [list_matter_names(node, token) for token in tokens] == [{"Acme", "Later"}, set(), set()]
+
+
+def test_merge_refuses_an_unrelated_cluster_with_the_same_account(
+    cluster, start_cluster, directory, tmp_path
+):
+    unrelated = start_cluster(name="unrelated", node_count=2)
+    directory.configure_cluster(unrelated)
+    username = directory.create_account().username
+    token = sign_in(cluster.nodes[0], username)["api_key"]
+    unrelated.run_command("people", "purge", sign_in(unrelated.nodes[0], username)["person_id"])
+    unrelated.run_command("backup", "--output", tmp_path / "archive")
+    result = cluster.run_command("merge", tmp_path / "archive", check=False)
+    assert result.returncode == 1 and "unrelated cluster" in result.stderr
+    assert get_key_status(cluster.nodes[0], token) == 200

@@ -109,6 +109,19 @@ def test_matter_is_created_changed_and_deleted(page, ana):
     assert ana.list_matter_ids() == {ana.matter_id}
 
 
+def test_deletion_of_a_matter_asks_about_files_from_after_its_form_opened(page, ana):
+    open_page(page, ana, f"matter/{ana.matter_id}/settings")
+    page.find(".delete-matter input").send_keys("Acme")
+    ana.upload_file(ana.matter_id, b"The rent is 900.")
+    page.find(".delete-matter button").click()
+    page.wait_for_dialog("now has 1 file").dismiss()
+    wait_until(page.find(".delete-matter button").is_enabled)
+    assert ana.list_matter_ids() == {ana.matter_id}
+    page.find(".delete-matter button").click()
+    page.wait_for_dialog("now has 1 file").accept()
+    wait_until(lambda: not ana.list_matter_ids())
+
+
 def test_upload_of_a_directory_reports_each_problem(page, ana, tmp_path):
     contents = {
         "2024/lease.pdf": LEASE_PDF,

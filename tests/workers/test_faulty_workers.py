@@ -20,12 +20,11 @@ COEFFICIENT = 0.24022242
 MODEL = "random:tiny,layers=4,hidden=256,feed_forward=4096"
 
 
-def start_faulty_worker(cluster):
-    worker = start_worker(cluster, "laptop")
-    maps = Path(f"/proc/{worker.pid}/maps").read_text()
+def corrupt_program(pid):
+    maps = Path(f"/proc/{pid}/maps").read_text()
     pattern = rf"^(\w+)-(\w+) r--p .* {re.escape(str(Path(BINARY_PATH).resolve()))}$"
     change_count = 0
-    with open(f"/proc/{worker.pid}/mem", "r+b", buffering=0) as memory:
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for bounds in re.findall(pattern, maps, re.MULTILINE):
             begin, end = (int(bound, 16) for bound in bounds)
             region = os.pread(memory.fileno(), end - begin, begin)
@@ -33,6 +32,10 @@ def start_faulty_worker(cluster):
                 os.pwrite(memory.fileno(), struct.pack("<f", 0.4), begin + match.start())
                 change_count += 1
     assert change_count > 0
+
+
+def start_faulty_worker(cluster):
+    corrupt_program(start_worker(cluster, "laptop").pid)
 
 
 def send_requests_until_exclusion(node):

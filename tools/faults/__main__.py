@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import functools
+import gc
 import itertools
 import json
 import multiprocessing
@@ -151,6 +152,7 @@ def run_churn_command(arguments: argparse.Namespace) -> bool:
 
 
 def run_check_command(arguments: argparse.Namespace) -> bool:
+    gc.disable()  # A history has no cycles, and each full collection would visit all its objects.
     history = read_history(arguments.history)
     if arguments.fault_log:
         history.faults = read_fault_log(arguments.fault_log, history)

@@ -2,8 +2,9 @@
 
 import itertools
 import random
+import threading
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from faults import structured
 from faults.administrator import CHANGE_INTERVAL_S, Administrator
@@ -23,12 +24,14 @@ LAST_READ_RETENTION_SHARE = 0.8
 
 
 class Auditor:
-    """Its threads belong to `workload`, and stop with it."""
+    """Its threads stop with `workload`, except the reads before expiry: see audit_final_state."""
 
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
         self._recorder = workload.recorder
         self._administrator = Administrator(workload.recorder)
+        self._are_records_audited = threading.Event()
+        self._reader_thread: threading.Thread | None = None
 
     def start_threads(self) -> None:
         self._workload.start_thread(self._administrator.run_key_changes)
@@ -38,7 +41,7 @@ class Auditor:
         self._workload.start_thread(self._run_deletions)
         self._workload.start_thread(self._run_temporary_calls)
         self._workload.start_thread(self._run_structured_calls)
-        self._workload.start_thread(self._run_reads_before_expiry)
+        self._reader_thread = self._workload.start_unmanaged_thread(self._run_reads_before_expiry)
         for node_id in self._recorder.node_urls:
             self._workload.start_thread(self._run_probes, node_id)
 
@@ -53,15 +56,25 @@ class Auditor:
         ]
 
     def _run_reads_before_expiry(self) -> None:
-        """Reads each record that would expire before the final audit could read it."""
+        """Reads each record that would expire before the final audit could read it.
+
+        The threads of this process share the GIL, so the readers keep up with the streams only if
+        they are as many. One that waits for a faulty node then also delays no other record.
+        """
         read_age_s = LAST_READ_RETENTION_SHARE * self._recorder.retention_s
+        stream_count = self._workload.options.session_count + len(self._recorder.node_urls)
         read_request_ids = set()
-        while not self._recorder.is_stopping.wait(PROBE_INTERVAL_S):
-            for call in list(self._recorder.calls):
-                is_due = call.response_id and self._recorder.get_age_s(call) >= read_age_s
-                if is_due and call.request_id not in read_request_ids:
-                    self._recorder.read_record(call)
-                    read_request_ids.add(call.request_id)
+        futures: list[Future[None]] = []
+        with ThreadPoolExecutor(stream_count + AUDIT_THREAD_COUNT) as executor:
+            while not self._are_records_audited.wait(PROBE_INTERVAL_S):
+                for call in list(self._recorder.calls):
+                    if call.request_id in read_request_ids or not call.outcome:
+                        continue
+                    if call.response_id and self._recorder.get_age_s(call) >= read_age_s:
+                        futures.append(executor.submit(self._recorder.read_record, call))
+                        read_request_ids.add(call.request_id)
+        for future in futures:
+            future.result()
 
     def _run_deletions(self) -> None:
         """Deletes witnesses' records, so that a node with a fault misses some deletions."""
@@ -168,7 +181,10 @@ class Auditor:
         self._recorder.writer.append_event("list", response_ids=response_ids, **fields)
 
     def audit_final_state(self) -> None:
-        """Call it after the clients have stopped, while every node is up."""
+        """Call it after Workload.audit_records, while every node is up."""
+        self._are_records_audited.set()
+        if self._reader_thread:
+            self._reader_thread.join()
         calls = self._list_completed_calls("new", "reused", "follow_up")
         calls = random.Random(0).sample(calls, min(len(calls), REPEATED_REQUEST_COUNT))
         node_ids = itertools.cycle(self._recorder.node_urls)

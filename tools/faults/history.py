@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import operator
 import sys
 import threading
 import time
@@ -54,6 +55,11 @@ class Token(NamedTuple):
 
     def get_identity(self) -> tuple[int, int, str, str]:
         return self.token_index, self.token_id, self.plan_id, self.logits_hash
+
+
+# Many tokens have equal values of these, and a history of 30 minutes can have 20 million tokens.
+SHARED_TOKEN_FIELD_NAMES = ("node_id", "response_id", "plan_id", "text")
+get_token_fields = operator.itemgetter(*Token._fields)
 
 
 class Violation(NamedTuple):
@@ -118,9 +124,9 @@ def build_history(events: Iterable[Event]) -> History:
             case "request":
                 history.requests[event["request_id"]] = Request(event)
             case "token":
-                values: list[Any] = [event[name] for name in Token._fields]
-                values = [sys.intern(v) if isinstance(v, str) else v for v in values]
-                history.requests[event["request_id"]].tokens.append(Token(*values))
+                for name in SHARED_TOKEN_FIELD_NAMES:
+                    event[name] = sys.intern(event[name])
+                history.requests[event["request_id"]].tokens.append(Token(*get_token_fields(event)))
             case "resume":
                 request = history.requests[event["request_id"]]
                 request.resume_indices[len(request.tokens)] = event["starting_after"]

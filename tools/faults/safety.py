@@ -213,16 +213,20 @@ def check_cache_isolation(history: History) -> Iterator[Violation]:
         for sample in history.list_events("sample")
         for response_id in sample["resplit_response_ids"]
     }
-    requests_by_prompt = defaultdict(list)
-    for request in history.requests.values():
-        requests_by_prompt[request.sent["prompt_name"]].append(request)
+    # The two earliest requests of each scope include the earliest one besides any given request.
+    earliest_requests: dict[str, dict[str, list[Request]]] = defaultdict(lambda: defaultdict(list))
+    for request in sorted(history.requests.values(), key=lambda r: r.sent["time_s"]):
+        requests = earliest_requests[request.sent["prompt_name"]][get_cache_scope(request)]
+        if len(requests) < 2:
+            requests.append(request)
     for request_id, request in history.requests.items():
         usage = (request.end or {}).get("usage")
         if not usage or request.failovers or request.tokens[0].response_id in resplit_ids:
             continue
         earlier_scopes = {
-            get_cache_scope(other)
-            for other in requests_by_prompt[request.sent["prompt_name"]]
+            scope
+            for scope, requests in earliest_requests[request.sent["prompt_name"]].items()
+            for other in requests
             if other is not request and other.sent["time_s"] < request.tokens[0].time_s
         }
         cached_count = usage["prompt_tokens_details"]["cached_tokens"]

@@ -1,5 +1,6 @@
 """Checks what nodes say about old state: replays, keys, settings and record lists."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from faults.history import Event, History, Violation
@@ -106,11 +107,17 @@ def check_replays(history: History) -> Iterator[Violation]:
 def check_lists(history: History) -> Iterator[Violation]:
     """A partial list is a first page during the faults, so it may lack any record."""
     deletions = {event["request_id"]: event for event in history.list_events("delete")}
+    request_ids_by_response = defaultdict(list)
+    for request_id, request in history.requests.items():
+        if request.tokens:
+            request_ids_by_response[request.tokens[0].response_id].append(request_id)
     for listing in history.list_events("list"):
         response_ids = set(listing["response_ids"])
         if len(response_ids) != len(listing["response_ids"]):
             yield Violation("list", None, f"the list of key {listing['key_index']} repeats an ID")
-        for request_id, request in history.requests.items():
+        listed_ids = [i for entry in response_ids for i in request_ids_by_response.get(entry, [])]
+        for request_id in sorted(listed_ids) if listing.get("is_partial") else history.requests:
+            request = history.requests[request_id]
             is_listed = bool(request.tokens) and request.tokens[0].response_id in response_ids
             if request.sent["key_index"] != listing["key_index"]:
                 if is_listed:
@@ -124,8 +131,6 @@ def check_lists(history: History) -> Iterator[Violation]:
             elif is_listed:
                 if must_have_expired(history, request, listing["start_time_s"]):
                     yield Violation("retention", request_id, "the list has the expired record")
-            elif listing.get("is_partial"):
-                continue
             elif request.tokens and not may_have_expired(history, request, listing["time_s"]):
                 yield Violation("list", request_id, "the list lacks the record")
 

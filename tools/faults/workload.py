@@ -79,6 +79,12 @@ class Workload:
         return build_parameters(token_count, generator) | {"scope": self.recorder.question_scope}
 
     def start_thread(self, function: Callable[..., None], *arguments: Any) -> None:
+        """stop_clients waits for the thread."""
+        self._threads.append(self.start_unmanaged_thread(function, *arguments))
+
+    def start_unmanaged_thread(
+        self, function: Callable[..., None], *arguments: Any
+    ) -> threading.Thread:
         def run_function() -> None:
             try:
                 function(*arguments)
@@ -87,7 +93,7 @@ class Workload:
 
         thread = threading.Thread(target=run_function, daemon=True)
         thread.start()
-        self._threads.append(thread)
+        return thread
 
     def start_sessions(self) -> None:
         """Starts the long sessions one after the other, then a witness on each node."""

@@ -238,6 +238,10 @@ class Delivery {
     }
     SEQSPLIT_ASSIGN_OR_RETURN(answer_, Answer::Create(context_.services.vocabularies, opened));
     answer_->DeferLongArrays(deferred_arrays_);
+    // A repeated background request whose response has ended gets its tokens and its final state.
+    if (opened.has_ended && idempotent_header_ &&
+        opened.header->nonce() != idempotent_header_->nonce())
+      ends_when_opened_ = false;
     // A retry can open a response with an earlier time than the one that it selected.
     if (const auto& time = answer_->GetMetadata().prompt_time) {
       context_.services.conversation_times.StoreTime(time->prompt_key, time->local_time_s);

@@ -11,6 +11,7 @@
 #include "api/people/directory_sync.h"
 #include "api/people/initial_key_marker.h"
 #include "api/reviews/review_cleanup.h"
+#include "api/reviews/step_cleanup.h"
 #include "api/routes/router.h"
 // Keep the order: see api/http/awaitable.h.
 #include <boost/asio/as_tuple.hpp>
@@ -92,6 +93,7 @@ class AsioHttpServer final : public HttpServer {
                    });
     asio::co_spawn(asio::make_strand(io_context_), RunDirectorySync(services_), asio::detached);
     asio::co_spawn(asio::make_strand(io_context_), RunReviewCleanup(services_), asio::detached);
+    asio::co_spawn(asio::make_strand(io_context_), RunStepCleanup(services_), asio::detached);
     asio::co_spawn(asio::make_strand(io_context_), RecordInitialKeyRevocation(services_),
                    asio::detached);
     for (int index = 0; index < settings.thread_count; ++index) {

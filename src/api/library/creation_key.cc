@@ -68,7 +68,8 @@ void RecordRefusal(const RequestContext& context) {
     context.services.sdk_refusal_unix_ms = ReadWallClockMs();
 }
 
-CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters) {
+CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters,
+                             int rotation) {
   const std::string key = context.GetRequest().GetHeader("idempotency-key");
   if (key.empty()) {
     const std::string retry_count = context.GetRequest().GetHeader(kRetryCountHeader);
@@ -77,7 +78,9 @@ CreationKey ParseCreationKey(const RequestContext& context, std::string_view par
     return {.is_sdk_retry =
                 !retry_count.empty() && retry_count != "0" && refusal_age > kMaxRetryDelay};
   }
-  const std::string key_hash = EncodeHex(ComputeSha256(context.principal.id + "\n" + key));
+  std::string scope = context.principal.id;
+  if (rotation != 0) scope += fmt::format("/{}", rotation);
+  const std::string key_hash = EncodeHex(ComputeSha256(scope + "\n" + key));
   return {
       key_hash.substr(0, kKeyDigitCount),
       EncodeHex(ComputeSha256(key_hash + std::string(parameters))).substr(0, kParameterDigitCount)};

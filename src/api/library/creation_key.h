@@ -38,6 +38,9 @@ bool IsWithinSdkRetryPeriod(int64_t unix_ms);
 // then another request's.
 void RecordRefusal(const RequestContext& context);
 
-CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters);
+// `rotation` is the `first_readable_rotation` of an object that only keys with that value open. The
+// same header names another object for another value.
+CreationKey ParseCreationKey(const RequestContext& context, std::string_view parameters,
+                             int rotation = 0);
 
 }  // namespace seqsplit

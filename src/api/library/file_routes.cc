@@ -117,6 +117,20 @@ ApiResult<HttpResponse> DeleteOwnCopy(RequestContext& context, Library& library)
   return BuildJsonResponse({{"id", context.id}, {"object", "file"}, {"deleted", true}});
 }
 
+// Returns `read_file` of `file`, or of another owner's copy if that one is deleted meanwhile.
+template <typename Value>
+Result<Value> ReadAnyCopy(const RequestContext& context, Library& library, FileInfo file,
+                          Result<Value> (*read_file)(const RequestContext&, Library&,
+                                                     const FileInfo&)) {
+  for (std::set<std::string> deleted_blob_ids;;) {
+    Result<Value> value = read_file(context, library, file);
+    if (value || value.error().code != ErrorCode::kNotFound ||
+        !deleted_blob_ids.insert(file.blob_id).second)
+      return value;
+    SEQSPLIT_ASSIGN_OR_RETURN(file, library.FindFile(GetLibraryUser(context), file.id));
+  }
+}
+
 // Sends the file's original bytes, or its text with the ranges.
 RouteResult SendFile(bool sends_text, RequestContext& context) {
   const auto find_file = [&](Library& library) -> ApiResult<FileInfo> {
@@ -129,7 +143,8 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiResult<HttpResponse> {
     if (sends_text) {
       SEQSPLIT_RETURN_IF_ERROR(CheckHasText(file));
-      SEQSPLIT_ASSIGN_OR_RETURN(const FileText text, ReadFileText(context, library, file));
+      SEQSPLIT_ASSIGN_OR_RETURN(const FileText text,
+                                ReadAnyCopy(context, library, file, ReadFileText));
       const std::vector<TypedRange> ranges = ListTextRanges(text.text);
       SEQSPLIT_ASSIGN_OR_RETURN(const SharedQuota::Permit permit,
                                 context.ReserveReplyBytes(context.reserved_body_bytes +
@@ -146,7 +161,7 @@ RouteResult SendFile(bool sends_text, RequestContext& context) {
     // A browser must not render an uploaded HTML file in this origin.
     HttpResponse response{.headers = {{"Content-Type", "application/octet-stream"},
                                       {"Content-Disposition", "attachment"}}};
-    SEQSPLIT_ASSIGN_OR_RETURN(response.body, ReadFileBytes(context, library, file));
+    SEQSPLIT_ASSIGN_OR_RETURN(response.body, ReadAnyCopy(context, library, file, ReadFileBytes));
     return response;
   });
 }
@@ -163,7 +178,7 @@ RouteResult SendPageImage(RequestContext& context) {
   const auto read_bytes = [&](Library& library) -> ApiResult<std::string> {
     SEQSPLIT_ASSIGN_OR_RETURN(const FileInfo file,
                               library.FindFile(GetLibraryUser(context), context.id));
-    return ReadFileBytes(context, library, file);
+    return ReadAnyCopy(context, library, file, ReadFileBytes);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string bytes, co_await RunOnLibrary(context, read_bytes));
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const PageImage page,

@@ -93,11 +93,12 @@ ApiResult<Upload> ParseUpload(const RequestContext& context, const std::string& 
   file.sha256 = EncodeHex(ComputeSha256(upload.bytes));
   file.text_encoding = ReplaceInvalidUtf8(
       context.GetRequest().GetQueryValue("encoding").substr(0, kMaxEncodingBytes));
-  upload.key = ParseCreationKey(context, json({file.sha256, file.name, file.purpose,
-                                               file.attributes_json, file.text_encoding})
-                                             .dump());
   file.uploader_id = context.principal.id;
   file.first_readable_rotation = context.principal.first_readable_rotation;
+  const json key_parameters = {file.sha256, file.name, file.purpose, file.attributes_json,
+                               file.text_encoding};
+  upload.key = ParseCreationKey(context, key_parameters.dump(),
+                                IsMatterPrincipal(owner_id) ? 0 : file.first_readable_rotation);
   return upload;
 }
 

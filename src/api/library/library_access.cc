@@ -186,12 +186,17 @@ void AddPromptOwner(RequestContext& context, const std::string& owner_id) {
   }
 }
 
+Result<bool> IsTaggedFileDeleted(Library& library, const wire::ResponseHeader& header) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<BlobTag> blobs, FindTaggedBlobs(library, header));
+  return std::ranges::count(blobs, "", &BlobTag::blob_id) > 0;
+}
+
 Awaitable<ApiStatus> CheckStepFileExists(const RequestContext& context,
                                          const wire::ResponseHeader& header) {
   if (header.context_tags().empty() || !IsReviewStep(header)) co_return ApiStatus();
   co_return co_await RunOnLibrary(context, [&](Library& library) -> ApiStatus {
-    SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<BlobTag> blobs, FindTaggedBlobs(library, header));
-    if (std::ranges::count(blobs, "", &BlobTag::blob_id) == 0) return {};
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted, IsTaggedFileDeleted(library, header));
+    if (!is_deleted) return {};
     return std::unexpected(MakeNotFoundError(header.response_id()));
   });
 }

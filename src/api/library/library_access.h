@@ -78,8 +78,11 @@ Awaitable<ApiResult<FileText>> ReadDocument(const RequestContext& context, const
 // files.
 void AddPromptOwner(RequestContext& context, const std::string& owner_id);
 
+// Returns whether a file in the context tags of `header`, or its matter, has been deleted. Blocks.
+Result<bool> IsTaggedFileDeleted(Library& library, const wire::ResponseHeader& header);
+
 // Fails with status 404 if `header` is that of a review's step, and its file has been deleted.
-// Stores erase such a record soon, unless release 0.3.0 wrote it or the file went with its matter.
+// Stores erase such a record soon, or RunStepCleanup does if release 0.3.0 wrote it.
 Awaitable<ApiStatus> CheckStepFileExists(const RequestContext& context,
                                          const wire::ResponseHeader& header);
 

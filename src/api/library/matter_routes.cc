@@ -34,13 +34,28 @@ Result<json::array_t> FormatReassignments(Library& library, const MatterEntry& m
       });
 }
 
-ApiResult<json> FormatMatter(Library& library, const MatterEntry& matter) {
-  SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(matter.id));
+// A matter needs only a majority, so its counts fall back on the reachable files. The wait for a
+// complete table takes seconds, and its failure clears `awaits_complete_table`.
+Result<ReachableFiles> ListCountedFiles(Library& library, const std::string& matter_id,
+                                        bool& awaits_complete_table) {
+  if (awaits_complete_table) {
+    const Result<std::shared_ptr<const FileTable>> table = library.ListFiles(matter_id);
+    if (table) return ReachableFiles{*table};
+    if (table.error().code != ErrorCode::kUnavailable) return std::unexpected(table.error());
+    awaits_complete_table = false;
+  }
+  return library.ListReachableFiles(matter_id);
+}
+
+ApiResult<json> FormatMatter(Library& library, const MatterEntry& matter,
+                             bool& awaits_complete_table) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles files,
+                            ListCountedFiles(library, matter.id, awaits_complete_table));
   SEQSPLIT_ASSIGN_OR_RETURN(const json::array_t reassignments,
                             FormatReassignments(library, matter));
   size_t byte_count = 0;
   int64_t last_active_unix_ms = matter.last_active_unix_ms;
-  for (const auto& [id, file] : table->files) {
+  for (const auto& [id, file] : files.table->files) {
     byte_count += file->byte_count + file->text_byte_count;
     last_active_unix_ms = std::max(last_active_unix_ms, file->created_unix_ms);
   }
@@ -55,9 +70,10 @@ ApiResult<json> FormatMatter(Library& library, const MatterEntry& matter) {
                  {"expires_at", nullptr},
                  {"status", "completed"},
                  {"usage_bytes", byte_count},
-                 {"file_counts", FormatFileCounts(SelectFiles(*table))},
+                 {"file_counts", FormatFileCounts(SelectFiles(*files.table))},
                  {"role", GetRoleName(matter.role)},
                  {"reassignments", reassignments}};
+  if (!files.is_complete) object["file_counts"]["is_complete"] = false;
   if (const int64_t period_ms = matter.retention_ms; period_ms > 0) {
     const json days = period_ms % kDayMs == 0 ? json(period_ms / kDayMs)
                                               : json(static_cast<double>(period_ms) / kDayMs);
@@ -116,7 +132,9 @@ ApiResult<HttpResponse> RetrieveMatter(RequestContext& context, Library& library
   };
   SEQSPLIT_ASSIGN_OR_RETURN(const MatterEntry matter,
                             library.GetClient().QueryRegistry(find_matter));
-  SEQSPLIT_ASSIGN_OR_RETURN(const json object, FormatMatter(library, matter));
+  bool awaits_complete_table = true;
+  SEQSPLIT_ASSIGN_OR_RETURN(const json object,
+                            FormatMatter(library, matter, awaits_complete_table));
   return BuildJsonResponse(object);
 }
 
@@ -248,7 +266,10 @@ ApiResult<HttpResponse> ListMatters(RequestContext& context, Library& library) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto matters, library.GetClient().QueryRegistry(list_matters));
   std::vector<ListPosition> positions(matters.size());
   for (size_t index = 0; index < matters.size(); ++index) positions[index].id = matters[index].id;
-  const auto format_item = [&](size_t index) { return FormatMatter(library, matters[index]); };
+  bool awaits_complete_table = true;
+  const auto format_item = [&](size_t index) {
+    return FormatMatter(library, matters[index], awaits_complete_table);
+  };
   SEQSPLIT_ASSIGN_OR_RETURN(
       const json page, FormatListPage(context.GetRequest(), positions, kDefaultLimit, format_item));
   return BuildJsonResponse(page);

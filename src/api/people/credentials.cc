@@ -107,6 +107,13 @@ SlotOrigin ParseSlotOrigin(std::string_view value) {
   return {object.value("revoked_id", ""), object.value("source_version", int64_t{0})};
 }
 
+std::string FormatEmptySlot(const SlotOrigin& origin) {
+  if (origin.source_version == 0) return "";
+  return nlohmann::json{{"revoked_id", origin.credential_id},
+                        {"source_version", origin.source_version}}
+      .dump();
+}
+
 std::vector<WriteRegistryCall> BuildCredentialDeactivation(const RegistryReader& read_registry,
                                                            const Principal& person,
                                                            CredentialState state,
@@ -189,11 +196,9 @@ Result<RegistryChange> BuildCredentialRevocation(const RegistryReader& read_regi
   for (const Credential& credential : ListCredentials(read_registry(GetCredentialPrefix(person.id)),
                                                       person, kind, /*unix_ms=*/0)) {
     if (credential.GetId() != id) continue;
-    // The slot is empty for ParseCredential. A merge can then fill it with the source's next key.
-    const nlohmann::json origin = {{"revoked_id", id},
-                                   {"source_version", credential.source_version}};
-    return RegistryChange{
-        .writes = {{credential.registry_key, credential.source_version != 0 ? origin.dump() : ""}}};
+    // A merge can then fill the slot with the source's next key.
+    const std::string value = FormatEmptySlot({credential.GetId(), credential.source_version});
+    return RegistryChange{.writes = {{credential.registry_key, value}}};
   }
   return MakeError(ErrorCode::kNotFound, "You have no {} with this ID.", GetKindName(kind));
 }

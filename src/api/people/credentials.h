@@ -68,6 +68,8 @@ struct SlotOrigin {
 };
 
 SlotOrigin ParseSlotOrigin(std::string_view value);
+// Returns the value of a slot that is empty for ParseCredential, and has `origin`.
+std::string FormatEmptySlot(const SlotOrigin& origin);
 
 // Returns the writes that end the sessions of `person`, and raise the state of their program keys
 // to `state`. A suspended key keeps its first `account_end_unix_s` other than 0.

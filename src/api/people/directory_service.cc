@@ -229,6 +229,20 @@ Awaitable<ApiResult<AccountChanges>> DirectoryService::ReadAccountChanges(
   co_return *std::move(best_changes);
 }
 
+Awaitable<std::vector<std::string>> DirectoryService::ListServerProblems(
+    const DirectoryConfiguration& configuration) {
+  return RunJob<std::vector<std::string>>("", [&] {
+    std::vector<std::string> problems;
+    if (configuration.urls.size() == 1) return problems;
+    for (const std::string& url : configuration.urls) {
+      const Result<LdapConnection> connection =
+          LdapConnection::Open(url, configuration.ca_certificates, stop_source_.get_token());
+      if (!connection) problems.push_back(connection.error().message);
+    }
+    return problems;
+  });
+}
+
 void DirectoryService::StopThreads() {
   stop_source_.request_stop();
   client_.StopCalls();

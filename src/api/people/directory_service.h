@@ -42,6 +42,11 @@ class DirectoryService {
   Awaitable<ApiResult<AccountChanges>> ReadAccountChanges(
       const DirectoryConfiguration& configuration, bool is_stored = true);
 
+  // Returns the cause for each of several servers that accepts no TLS connection. It does not bind,
+  // because rejected binds could lock the service account.
+  Awaitable<std::vector<std::string>> ListServerProblems(
+      const DirectoryConfiguration& configuration);
+
   SignInQueue& GetSignInQueue() { return sign_in_queue_; }
 
   // As WorkerPool::StopThreads, after interrupting the running LDAP calls.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
@@ -11,16 +12,43 @@
 namespace seqsplit {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::chrono::seconds kPollInterval(1);
+
+// A StateDirectory of packaging/seqsplit.service, whose user cannot write beside a file in /etc.
+constexpr const char* kServiceMarkerDirectory = "/var/lib/seqsplit-revoked-keys";
+
+std::array<fs::path, 2> ListMarkerPaths(const fs::path& key_path, const std::string& api_key_hash) {
+  return {key_path.string() + ".revoked",
+          fs::path(kServiceMarkerDirectory) / GetApiKeyId(api_key_hash)};
+}
+
+void WriteMarkers(const fs::path& key_path, const std::string& api_key_hash) {
+  std::vector<std::string> error_messages;
+  for (const fs::path& path : ListMarkerPaths(key_path, api_key_hash)) {
+    const Status status = WriteFileAtomically(path, GetApiKeyId(api_key_hash));
+    if (!status) error_messages.push_back(status.error().message);
+  }
+  if (FindRevocationMarker(key_path, api_key_hash)) return;
+  spdlog::warn("the key in {} is revoked; delete that file: {}", key_path.string(),
+               fmt::join(error_messages, "; "));
+}
 
 }  // namespace
 
-std::filesystem::path GetRevocationMarkerPath(std::filesystem::path key_path) {
-  return key_path += ".revoked";
+std::optional<fs::path> FindRevocationMarker(const fs::path& key_path,
+                                             const std::string& api_key_hash) {
+  for (const fs::path& path : ListMarkerPaths(key_path, api_key_hash)) {
+    if (ReadFile(path) == GetApiKeyId(api_key_hash)) return path;
+  }
+  return std::nullopt;
 }
 
-bool HasRevocationMarker(const std::filesystem::path& key_path, const std::string& api_key_hash) {
-  return ReadFile(GetRevocationMarkerPath(key_path)) == GetApiKeyId(api_key_hash);
+void RemoveRevocationMarkers(const fs::path& key_path, const std::string& api_key_hash) {
+  std::error_code ignored_error;
+  for (const fs::path& path : ListMarkerPaths(key_path, api_key_hash))
+    fs::remove(path, ignored_error);
 }
 
 Awaitable<void> RecordInitialKeyRevocation(ApiServices& services) {
@@ -36,16 +64,11 @@ Awaitable<void> RecordInitialKeyRevocation(ApiServices& services) {
     const auto tombstones = co_await CallCluster<RegistryRead>(services.cluster, call);
     if (tombstones && !tombstones->entries.empty()) break;
   }
-  const auto write_marker = [&] {
-    const std::filesystem::path& key_path = settings.initial_api_key_file;
-    const Status status = WriteFileAtomically(GetRevocationMarkerPath(key_path),
-                                              GetApiKeyId(settings.initial_api_key_hash));
-    if (status || HasRevocationMarker(key_path, settings.initial_api_key_hash)) return;
-    spdlog::warn("the key in {} is revoked; delete that file: {}", key_path.string(),
-                 status.error().message);
+  const auto write_markers = [&] {
+    WriteMarkers(settings.initial_api_key_file, settings.initial_api_key_hash);
   };
   co_await services.library_write_workers.RunJob("initial key", std::chrono::steady_clock::now(),
-                                                 write_marker);
+                                                 write_markers);
 }
 
 }  // namespace seqsplit

@@ -1,10 +1,11 @@
 #pragma once
 
 // After copies of all data directories are put back, a node enables the key in its
-// `initial_api_key_file`. So it records that key's revocation in a marker beside the file, which
-// can outlast the rollback.
+// `initial_api_key_file`. So it records that key's revocation in markers that can outlast the
+// rollback: beside the file, and in a directory that the packaged service has for them.
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "api/http/awaitable.h"
@@ -13,11 +14,13 @@ namespace seqsplit {
 
 struct ApiServices;
 
-std::filesystem::path GetRevocationMarkerPath(std::filesystem::path key_path);
+std::optional<std::filesystem::path> FindRevocationMarker(const std::filesystem::path& key_path,
+                                                          const std::string& api_key_hash);
 
-bool HasRevocationMarker(const std::filesystem::path& key_path, const std::string& api_key_hash);
+void RemoveRevocationMarkers(const std::filesystem::path& key_path,
+                             const std::string& api_key_hash);
 
-// Writes the marker once the initial key is revoked or rotated, and then returns.
+// Writes the markers once the initial key is revoked or rotated, and then returns.
 Awaitable<void> RecordInitialKeyRevocation(ApiServices& services);
 
 }  // namespace seqsplit

@@ -8,8 +8,10 @@
 #include "api/people/account_conflicts.h"
 #include "api/people/credentials.h"
 #include "api/people/people.h"
+#include "api/people/redacted_names.h"
 #include "cluster/library_keys.h"
 #include "library/matter_registry.h"
+#include "library/replacement_cycles.h"
 
 namespace seqsplit {
 namespace {
@@ -18,13 +20,6 @@ constexpr auto kRegistry = wire::CatalogEntry::REGISTRY;
 
 bool IsApiKeyEntry(const wire::CatalogEntry& entry) {
   return entry.kind() == kRegistry && entry.key().starts_with(kApiKeyRegistryPrefix);
-}
-
-// Returns nothing unless `entry` describes a valid or a revoked key.
-std::optional<Principal> ParseKey(const wire::CatalogEntry& entry) {
-  const bool is_revoked = entry.kind() == kRegistry && entry.key().starts_with(kRevokedKeyPrefix);
-  if (!IsApiKeyEntry(entry) && !is_revoked) return std::nullopt;
-  return ParseApiKeyEntry(entry.key(), entry.value());
 }
 
 std::vector<Principal> ListKeys(const Catalog& catalog) {
@@ -37,10 +32,18 @@ std::vector<Principal> ListKeys(const Catalog& catalog) {
   return keys;
 }
 
+bool IsBearerKeyEntry(const wire::CatalogEntry& entry) {
+  return IsApiKeyEntry(entry) && entry.key().size() == GetApiKeyRegistryKey(HashApiKey("")).size();
+}
+
 // Tombstones never expire, so all clusters that descend from one `init` have its first admin key.
+// Unrelated clusters derive equal account keys, so those count only in a damaged source that has no
+// other key.
 Status CheckCommonKey(const Catalog& catalog, const Catalog::Entries& entries) {
+  const auto is_compared =
+      std::ranges::any_of(entries, IsBearerKeyEntry) ? IsBearerKeyEntry : IsApiKeyEntry;
   const auto is_common_key = [&](const wire::CatalogEntry& entry) {
-    return IsApiKeyEntry(entry) && catalog.Find(kRegistry, entry.key()) != nullptr;
+    return is_compared(entry) && catalog.Find(kRegistry, entry.key()) != nullptr;
   };
   if (std::ranges::none_of(entries, IsApiKeyEntry) || std::ranges::any_of(entries, is_common_key) ||
       ListKeys(catalog).empty()) {
@@ -70,28 +73,39 @@ bool IsMatterOfLaterCluster(const Catalog& catalog, const std::string& matter_id
   return matter != nullptr && matter->version() >= version_limit;
 }
 
-std::pair<int64_t, int64_t> GetOrder(const wire::CatalogEntry& entry) {
-  return {entry.version(), entry.uncapped_version()};
+// The earlier cluster has not seen the later one's activity, so that one decides on the expiry.
+void RemoveExpiriesOfUsedMatters(const Catalog& catalog, int64_t version_limit,
+                                 Catalog::Entries& entries) {
+  const auto is_outdated = [&](const wire::CatalogEntry& entry) {
+    return entry.kind() == wire::CatalogEntry::PURGE && entry.value() == kExpiryPurgeValue &&
+           IsMatterOfLaterCluster(catalog, GetPrincipalOwner(entry.key()), version_limit);
+  };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_outdated), entries.end());
 }
 
-// The result directly follows `entry`, so it stays an entry of the same cluster.
-void ReviseEntry(const std::string& value, wire::CatalogEntry& entry) {
-  entry.set_value(value);
-  if (entry.uncapped_version() > 0) {
-    entry.set_uncapped_version(entry.uncapped_version() + 1);
-  } else {
-    entry.set_version(entry.version() + 1);
-  }
-}
+// True if a set-aside store has emptied the names in `entry`; see
+// node/storage/registry_redaction.h.
+bool IsRedacted(const wire::CatalogEntry& entry) { return entry.value().ends_with(' '); }
 
 void MergeMatterEntries(const Catalog& catalog, Catalog::Entries& entries) {
   for (wire::CatalogEntry& entry : entries) {
     if (entry.kind() != kRegistry || !entry.key().starts_with(kMatterKeyPrefix)) continue;
     const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
-    if (held == nullptr || GetOrder(*held) < GetOrder(entry)) continue;
-    const std::optional<std::string> value = MergeMatterSettings(held->value(), entry.value());
+    if (held == nullptr) continue;
+    // The source can be a cluster that was restored from an older backup than this one.
+    const bool is_held_later = GetEntryOrder(*held) >= GetEntryOrder(entry);
+    if (IsRedacted(entry) != IsRedacted(*held) && !entry.value().empty() &&
+        !held->value().empty()) {
+      const std::string value = IsRedacted(entry) ? held->value() : entry.value();
+      if (IsRedacted(entry) || is_held_later) entry = *held;
+      if (entry.value() != value) ReviseEntry(value, entry);
+      continue;
+    }
+    const std::optional<std::string> value =
+        is_held_later ? MergeMatterSettings(held->value(), entry.value())
+                      : MergeMatterSettings(entry.value(), held->value());
     if (!value) continue;
-    entry = *held;
+    if (is_held_later) entry = *held;
     ReviseEntry(*value, entry);
   }
 }
@@ -132,12 +146,16 @@ void MergeCredentialEntries(const Catalog& catalog, Catalog::Entries& entries) {
       entry.set_value(BuildMergedSlotValue(catalog, *credential));
     }
     const wire::CatalogEntry* slot = catalog.Find(kRegistry, entry.key());
-    if (slot == nullptr || GetOrder(*slot) < GetOrder(entry)) continue;
+    if (slot == nullptr || GetEntryOrder(*slot) < GetEntryOrder(entry)) continue;
     // A confirmation or revocation rewrites the slot, which must not outrank the source's later
     // change of it.
-    const std::string value = entry.value();
-    entry = *slot;
     const SlotOrigin restored = ParseSlotOrigin(slot->value());
+    // An emptied slot keeps its origin, so that a later merge can fill it with the source's next
+    // key.
+    const std::string value = entry.value().empty()
+                                  ? FormatEmptySlot({restored.credential_id, source_version})
+                                  : entry.value();
+    entry = *slot;
     const bool is_later = origin.credential_id == restored.credential_id
                               ? !credential  // It is the revocation of that key.
                               : source_version > restored.source_version;
@@ -151,7 +169,7 @@ bool MergeKeyEntry(const Catalog& catalog, Principal key, wire::CatalogEntry& en
   key.source_version = GetSourceVersion(entry, key.source_version);
   const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
   std::optional<Principal> held_key = held != nullptr ? ParseKey(*held) : std::nullopt;
-  if (held == nullptr || GetOrder(*held) < GetOrder(entry)) {
+  if (held == nullptr || GetEntryOrder(*held) < GetEntryOrder(entry)) {
     key.is_disabled = !held_key || held_key->is_disabled;
     entry.set_value(SerializeApiKeyEntry(key));
     return true;
@@ -166,17 +184,47 @@ bool MergeKeyEntry(const Catalog& catalog, Principal key, wire::CatalogEntry& en
   return true;
 }
 
+// A program key is valid only while its account key is, and the source can have revoked that.
+void AppendProgramKeyWarnings(const Catalog& catalog, const Catalog::Entries& entries,
+                              int64_t version_limit, std::vector<std::string>& warnings) {
+  for (const wire::CatalogEntry& entry : entries) {
+    if (!IsApiKeyEntry(entry) || !entry.is_tombstone()) continue;
+    const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
+    const std::optional<Principal> key = held != nullptr ? ParseKey(*held) : std::nullopt;
+    if (!key) continue;
+    for (const Credential& credential :
+         ListCredentials(catalog.ListRegistry(GetCredentialPrefix(key->id)), *key,
+                         CredentialKind::kProgramKey, /*unix_ms=*/0)) {
+      if (credential.source_version != 0 ||
+          catalog.Find(kRegistry, credential.registry_key)->version() < version_limit)
+        continue;
+      warnings.push_back(fmt::format(
+          "Warning: the merged data revokes the key {} of {:?}, which ends their newer program key "
+          "{:?} too. They have to create it again.",
+          key->key_id, key->name, credential.name));
+    }
+  }
+}
+
 }  // namespace
+
+std::optional<Principal> ParseKey(const wire::CatalogEntry& entry) {
+  const bool is_revoked = entry.kind() == kRegistry && entry.key().starts_with(kRevokedKeyPrefix);
+  if (!IsApiKeyEntry(entry) && !is_revoked) return std::nullopt;
+  return ParseApiKeyEntry(entry.key(), entry.value());
+}
 
 Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::MergeBatch& batch,
                                             std::vector<std::string>& warnings) {
   Catalog::Entries selected = SelectMergedEntries(catalog, batch);
   MergeCredentialEntries(catalog, selected);
   MergeMatterEntries(catalog, selected);
+  RemoveCyclicReplacements(catalog, selected);
   if (std::ranges::none_of(selected, IsApiKeyEntry)) return selected;
   SEQSPLIT_RETURN_IF_ERROR(CheckCommonKey(catalog, selected));
   const std::vector<Principal> held_keys = ListKeys(catalog);
   const std::optional<int64_t> version_limit = FindVersionLimit(catalog, batch);
+  if (version_limit) RemoveExpiriesOfUsedMatters(catalog, *version_limit, selected);
   const std::set<std::string> retained_people =
       ListPeopleOfLaterClusters(catalog, held_keys, version_limit);
 
@@ -197,14 +245,14 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
     entry.set_setting_version_limit(*version_limit);
     entry.set_retention_ms(0);
   }
-  const auto is_purged = [&](const Principal& key) {
-    return purged_people.contains(key.id) || catalog.IsPurged(key.id);
+  const auto is_purged = [&](const std::string& id) {
+    return purged_people.contains(id) || catalog.IsPurged(id);
   };
 
   Catalog::Entries entries;
   for (Principal key : held_keys) {
     const std::string revoked_key = GetRevokedRegistryKey(key);
-    if (is_purged(key)) {
+    if (is_purged(key.id)) {
       AppendKeyErasure(catalog, key, entries);
     } else if (retained_people.contains(key.id) && erased_registry_keys.contains(revoked_key)) {
       // The purge ends the key. This entry keeps the person, who owns the remaining records.
@@ -214,21 +262,23 @@ Result<Catalog::Entries> BuildMergedEntries(const Catalog& catalog, const wire::
   }
   for (wire::CatalogEntry& entry : selected) {
     std::optional<Principal> key = ParseKey(entry);
-    if (key && is_purged(*key)) {
+    if (key && is_purged(key->id)) {
       AppendKeyErasure(catalog, *key, entries);
       continue;
     }
     // A backup reads the registry before the markers, so it can have only a matter's purge.
+    // And a restore from an older backup can have used a matter that this cluster has purged.
     if (entry.kind() == kRegistry && entry.key().starts_with(kMatterKeyPrefix) &&
-        !entry.value().empty() &&
-        purged_people.contains(entry.key().substr(std::strlen(kMatterKeyPrefix)))) {
+        !entry.value().empty() && is_purged(entry.key().substr(std::strlen(kMatterKeyPrefix)))) {
       const wire::CatalogEntry* held = catalog.Find(kRegistry, entry.key());
-      if (held != nullptr && GetOrder(*held) > GetOrder(entry)) entry = *held;
+      if (held != nullptr && GetEntryOrder(*held) > GetEntryOrder(entry)) entry = *held;
       ReviseEntry("", entry);
     }
     if (key && IsApiKeyEntry(entry) && !MergeKeyEntry(catalog, *key, entry)) continue;
     entries.Add(std::move(entry));
   }
+  RestoreRedactedNames(catalog, batch, entries);
+  if (version_limit) AppendProgramKeyWarnings(catalog, entries, *version_limit, warnings);
   std::ranges::move(ResolveAccountConflicts(catalog, batch, entries), std::back_inserter(warnings));
   return entries;
 }

@@ -91,6 +91,12 @@ std::string ComputeContentId(std::string_view prefix, const json& content) {
          EncodeHex(ComputeSha256(content.dump())).substr(0, kContentIdDigitCount);
 }
 
+std::string ComputeDocumentId(const ReviewDocument& document) {
+  return ComputeContentId("doc_", document.file_id.empty()
+                                      ? json::array({document.name, document.text})
+                                      : json(document.file_id));
+}
+
 ApiResult<json> ParseChecklist(const json& body) {
   RequestFields fields(body);
   const std::string name = fields.GetLabel("name");

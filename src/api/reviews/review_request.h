@@ -19,4 +19,7 @@ ApiResult<Review> ParseReview(const nlohmann::json& body);
 // Returns the `id` of a document or column with the fields in `content`.
 std::string ComputeContentId(std::string_view prefix, const nlohmann::json& content);
 
+// Returns the `id` of `document`, from its `file_id`, or else from its name and text.
+std::string ComputeDocumentId(const ReviewDocument& document);
+
 }  // namespace seqsplit

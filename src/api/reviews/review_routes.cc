@@ -38,15 +38,19 @@ ApiResult<std::string> SelectId(const RequestContext& context, std::string_view 
       fmt::format("The ID must be '{}' and 1 to 60 letters, digits or underscores.", prefix));
 }
 
-ApiResult<std::optional<int64_t>> ParseExpectedRevision(const RequestContext& context) {
-  const std::string text = context.GetRequest().GetQueryValue("expected_revision");
+ApiResult<std::optional<int64_t>> ParseIntegerParameter(const RequestContext& context,
+                                                        const std::string& name) {
+  const std::string text = context.GetRequest().GetQueryValue(name);
   if (text.empty()) return std::nullopt;
   const char* end = text.data() + text.size();
-  int64_t revision = 0;
-  if (std::from_chars(text.data(), end, revision) == std::from_chars_result{end, {}})
-    return revision;
-  return MakeApiError(400, "invalid_value", "Parameter 'expected_revision' must be an integer.",
-                      "expected_revision");
+  int64_t value = 0;
+  if (std::from_chars(text.data(), end, value) == std::from_chars_result{end, {}}) return value;
+  return MakeApiError(400, "invalid_value", fmt::format("Parameter '{}' must be an integer.", name),
+                      name);
+}
+
+ApiResult<std::optional<int64_t>> ParseExpectedRevision(const RequestContext& context) {
+  return ParseIntegerParameter(context, "expected_revision");
 }
 
 Review ConvertDefinition(const StoredDefinition& definition) {
@@ -151,11 +155,7 @@ ApiResult<std::vector<ReviewDocument>> ListMatterDocuments(Library& library,
 ApiStatus ResolveDocument(RequestContext& context, Library& library, const Review& previous,
                           ReviewDocument& document) {
   const bool is_reference = !document.id.empty();
-  if (!is_reference) {
-    document.id = ComputeContentId("doc_", document.file_id.empty()
-                                               ? json::array({document.name, document.text})
-                                               : json(document.file_id));
-  }
+  if (!is_reference) document.id = ComputeDocumentId(document);
   const auto existing = std::ranges::find(previous.documents, document.id, &ReviewDocument::id);
   if (existing != previous.documents.end()) {
     document = *existing;
@@ -242,10 +242,16 @@ Status UpdateStepTags(const ReviewStore& store, const Review& previous, Review& 
     previous_ids.insert(document.id);
     if (!document.step_tag.empty()) removed_tags.insert(document.step_tag);
   }
+  std::optional<Result<std::set<std::string>>> filled_ids;
   for (ReviewDocument& document : review.documents) {
     removed_tags.erase(document.step_tag);
-    if (!review.columns.empty() && document.file_id.empty() && !previous_ids.contains(document.id))
-      document.step_tag = GenerateLibraryId("steps_");
+    if (review.columns.empty() || !document.file_id.empty() || previous_ids.contains(document.id))
+      continue;
+    document.step_tag = GenerateLibraryId("steps_");
+    if (previous.id.empty()) continue;
+    if (!filled_ids) filled_ids = store.ListDocumentsWithCells(review.id);
+    document.row_revision = previous.revision;
+    document.has_earlier_cells = !*filled_ids || (*filled_ids)->contains(document.id);
   }
   review.removed_step_tags = previous.removed_step_tags;
   if (removed_tags.empty()) return {};
@@ -253,26 +259,67 @@ Status UpdateStepTags(const ReviewStore& store, const Review& previous, Review& 
   return store.DeleteSteps(previous.removed_step_tags);  // Their deletion can have failed.
 }
 
+Status CheckRemovedVerdicts(const ReviewStore& store, const Review& previous, const Review& review,
+                            int64_t max_count) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const int64_t count, store.CountRemovedVerdicts(previous, review));
+  if (count <= max_count) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "The edit would remove {} verdict(s), and 'max_removed_verdict_count' is {}.",
+                   count, max_count);
+}
+
 ApiResult<HttpResponse> StoreReview(RequestContext& context, Library& library, Review review,
                                     int context_token_limit) {
   SEQSPLIT_ASSIGN_OR_RETURN(review.id, SelectId(context, "rev_"));
   SEQSPLIT_ASSIGN_OR_RETURN(const auto expected_revision, ParseExpectedRevision(context));
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto max_removed_verdict_count,
+                            ParseIntegerParameter(context, "max_removed_verdict_count"));
+  if (max_removed_verdict_count.value_or(0) < 0) {
+    return MakeApiError(400, "invalid_value",
+                        "Parameter 'max_removed_verdict_count' must not be negative.",
+                        "max_removed_verdict_count");
+  }
   ApiStatus resolution;
+  RemovalQueue::Rows removed_rows;
   const auto build_definition = [&](const StoredDefinition* current) -> Result<json> {
     const Review previous = current != nullptr ? ConvertDefinition(*current) : Review();
     resolution = ResolveReview(context, library, previous, context_token_limit, review);
     if (!resolution) return MakeError(ErrorCode::kInvalidArgument, "The review is invalid.");
+    if (max_removed_verdict_count) {
+      SEQSPLIT_RETURN_IF_ERROR(
+          CheckRemovedVerdicts(OpenStore(context), previous, review, *max_removed_verdict_count));
+    }
     SEQSPLIT_RETURN_IF_ERROR(UpdateStepTags(OpenStore(context), previous, review));
+    for (const ReviewDocument& document : previous.documents) {
+      if (std::ranges::count(review.documents, document.id, &ReviewDocument::id) == 0)
+        removed_rows.emplace(review.id, document.id);
+    }
     return Result<json>(std::in_place, review);
   };
-  const Result<StoredDefinition> stored = OpenStore(context).WriteDefinition(
-      kReviewPurpose, review.id, expected_revision, build_definition);
+  StoredDefinition definition;
+  const auto write_definition = [&]() -> Status {
+    SEQSPLIT_ASSIGN_OR_RETURN(
+        definition, OpenStore(context).WriteDefinition(kReviewPurpose, review.id, expected_revision,
+                                                       build_definition));
+    return {};
+  };
+  const Status stored = max_removed_verdict_count
+                            ? OpenStore(context).RunCellRemoval(review.id, write_definition)
+                            : write_definition();
+  // An edit that has failed can have taken effect.
+  if (!removed_rows.empty())
+    library.GetRemovalQueue().AddOwner(context.principal.GetRecordOwner(), std::move(removed_rows));
   // An outdated edit can also name a document that has been removed.
   if (stored || stored.error().code != ErrorCode::kConflict) SEQSPLIT_RETURN_IF_ERROR(resolution);
   SEQSPLIT_RETURN_IF_ERROR(stored);
-  SEQSPLIT_RETURN_IF_ERROR(OpenStore(context).DeleteSteps(review.removed_step_tags));
-  review.revision = stored->revision;
-  return BuildReviewResponse(context, AddDocumentStatus(OpenStore(context), library, review));
+  SEQSPLIT_RETURN_IF_ERROR(
+      MarkUnconfirmed(OpenStore(context).DeleteSteps(review.removed_step_tags)));
+  review.revision = definition.revision;
+  ApiResult<HttpResponse> response =
+      BuildReviewResponse(context, AddDocumentStatus(OpenStore(context), library, review));
+  if (!response && response.error().status == 503)
+    response.error().message += " The change was made.";
+  return response;
 }
 
 RouteResult WriteReview(RequestContext& context) {
@@ -348,6 +395,8 @@ ApiResult<HttpResponse> WriteVerdict(RequestContext& context, Library& /*library
   if (verdict && verdict != "pass" && verdict != "fail")
     fields.RejectValue("verdict", "'pass', 'fail' or null");
   SEQSPLIT_RETURN_IF_ERROR(fields.Finish());
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto expected_revision,
+                            ParseIntegerParameter(context, "expected_verdict_revision"));
   const ReviewStore store = OpenStore(context);
   SEQSPLIT_ASSIGN_OR_RETURN(const Review review, ReadReview(context));
   if (!HasCell(review, context.child_id))
@@ -357,7 +406,20 @@ ApiResult<HttpResponse> WriteVerdict(RequestContext& context, Library& /*library
                        {"cell_id", context.child_id},
                        {"verdict", verdict ? json(*verdict) : json()},
                        {"person_name", context.principal.name}};
-  SEQSPLIT_ASSIGN_OR_RETURN(const json stored, store.AddRevisedResult(context.id, result));
+  // The caller's own verdict can be from an earlier attempt of this request.
+  const auto check_current = [&](const json& current) -> Status {
+    if (!expected_revision || current.value("revision", json(0)) == *expected_revision ||
+        current.value("verdict", json()).is_null() ||
+        current.at("verdict") == result.at("verdict") ||
+        current.value("person_name", "") == context.principal.name)
+      return {};
+    return MakeError(ErrorCode::kConflict,
+                     "The cell has another person's verdict, whose revision is not {}.",
+                     *expected_revision);
+  };
+  SEQSPLIT_ASSIGN_OR_RETURN(const json stored,
+                            store.AddRevisedResult(context.id, result, check_current));
+  if (verdict) SEQSPLIT_RETURN_IF_ERROR(store.ConfirmVerdict(review, context.child_id));
   return BuildJsonResponse(stored);
 }
 

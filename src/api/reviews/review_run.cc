@@ -32,6 +32,7 @@ constexpr size_t kMaxOpenStepBytes = size_t{32} << 20;  // Of one run.
 constexpr int64_t kStepHeadroomBytes = int64_t{48} << 20;
 constexpr int kMaxUnavailableRetryCount = 30;
 constexpr int kMaxErasedStepRetryCount = 8;
+constexpr int kMaxStepReplacementCount = 2;
 constexpr std::chrono::seconds kCheckpointInterval(5);
 // Both give a shorter interval than the idle timeout in review_cleanup.cc.
 constexpr int kRenewalsPerRetentionPeriod = 16;
@@ -51,6 +52,13 @@ size_t CountMaxStepTextBytes(const Review& review) {
   for (const ReviewDocument& document : review.documents)
     byte_count = std::max(byte_count, document.text.size() + document.file_text_byte_count);
   return byte_count;
+}
+
+// True if no node can finish the step's record: it has a wrong token, is of another release's
+// numerics, or was cancelled.
+bool IsUnfinishable(const ApiResult<json>& reply) {
+  if (reply) return reply->value("cancelled", false);
+  return reply.error().code == "data_corrupt" || reply.error().code == "conflict";
 }
 
 // Used on the request's strand only.
@@ -218,12 +226,12 @@ class ReviewRun {
     if (!step_tag.empty()) request["metadata"]["step_tag"] = step_tag;
     const std::string body = request.dump();
     request = nullptr;
-    const std::string key = EncodeHex(
+    std::string key = EncodeHex(
         Sha256().Update(context_.services.settings.model_shape.model_hash).Update(body).Finish());
     const auto check_tag = [&](Library& library) {
       return IsBlobDeleted(library.GetClient(), context_.principal.GetRecordOwner(), step_tag);
     };
-    for (int unavailable_count = 0;;) {
+    for (int unavailable_count = 0, replacement_count = 0;;) {
       if (!step_tag.empty()) {
         const Result<bool> is_deleted = co_await RunOnLibrary(context_, check_tag);
         if (is_deleted.value_or(false))
@@ -231,6 +239,14 @@ class ReviewRun {
       }
       ApiResult<json> reply =
           co_await client_.RequestJson("POST", "/v1/chat/completions", body, key, source);
+      if (IsUnfinishable(reply)) {
+        if (++replacement_count > kMaxStepReplacementCount)
+          co_return reply ? MakeApiError(409, "cancelled", "A step of the review was cancelled.")
+                          : std::unexpected(reply.error());
+        // The key keeps its record. A derived one could have such a record from an earlier run.
+        key = EncodeHex(GenerateRandomBytes(16));
+        continue;
+      }
       if (reply || (reply.error().status != 429 && reply.error().status != 503)) co_return reply;
       if (reply.error().code == "unavailable" && ++unavailable_count > kMaxUnavailableRetryCount)
         co_return reply;
@@ -342,7 +358,10 @@ class ReviewRun {
     json cell = result ? *result : json{{"status", "failed"}, {"error", result.error().message}};
     cell.erase("is_truncated");  // ReadCell rejects an incomplete value itself.
     cell.update({{"type", "cell"}, {"document_id", document.id}, {"column_id", column.id}});
-    AddResult(FormatCellId(document, column), std::move(cell));
+    const std::string id = FormatCellId(document, column);
+    AddResult(id, std::move(cell));
+    if (!document.step_tag.empty())
+      unstored_results_[id][kRowRevisionField] = document.row_revision;
   }
 
   // Adds the result `id`, which is `fields` with the answer to `request` as its "text".

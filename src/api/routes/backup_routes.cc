@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
 #include <limits>
 
 #include "api/library/library_access.h"
@@ -67,8 +68,19 @@ std::string SerializePage(const wire::ExportPage& page, const HttpServerSettings
 
 RouteResult GetPage(RequestContext& context) {
   const std::string cursor = context.GetRequest().GetQueryValue("cursor");
+  const std::string time_text = context.GetRequest().GetQueryValue("first_page_time_ms");
+  std::optional<int64_t> first_page_time_ms;
+  if (!time_text.empty()) {
+    const char* end = time_text.data() + time_text.size();
+    const auto result = std::from_chars(time_text.data(), end, first_page_time_ms.emplace());
+    if (result.ec != std::errc() || result.ptr != end) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "Parameter 'first_page_time_ms' must be an integer.");
+    }
+  }
   const Status hold = co_await RunOnLibrary(context, [&](Library& library) {
-    return RenewBackupHold(library.GetClient(), /*is_first_page=*/cursor.empty());
+    return RenewBackupHold(library.GetClient(), /*is_first_page=*/cursor.empty(),
+                           first_page_time_ms);
   });
   if (!hold) co_return std::unexpected(hold.error());
   SEQSPLIT_ASSIGN_OR_CO_RETURN(PageExported exported,

@@ -102,7 +102,9 @@ RouteResult CheckDirectory(RequestContext& context) {
         "clock is corrected. If the account has ended on purpose, run `seqsplit keys revoke {}`.",
         result->suspended_accounts.size(), key.directory.username, key.key_id);
   }
-  co_return BuildJsonResponse({{"problem", problem}});
+  std::vector<std::string> server_problems;
+  if (result) server_problems = co_await directory.ListServerProblems(configuration);
+  co_return BuildJsonResponse({{"problem", problem}, {"server_problems", server_problems}});
 }
 
 RouteResult LinkPerson(RequestContext& context) {

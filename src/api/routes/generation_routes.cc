@@ -336,45 +336,61 @@ Awaitable<ApiStatus> ContinueConversation(RequestContext& context, std::string r
   co_return co_await InheritStoredFiles(context, *record->header);
 }
 
-// For a request that cannot be parsed: if the cause is a deleted file, and the same request has
-// stored its responses under its Idempotency-Key, delivers those. Otherwise fails with `error`.
-RouteResult RepeatStoredAnswer(RequestContext& context, ApiError error, bool is_chat) {
-  const std::string key = context.GetRequest().GetHeader("idempotency-key");
-  if (error.status != 404 || key.empty() || !IsValidIdempotencyKey(key))
-    co_return std::unexpected(error);
+struct RepeatedRequest {
+  std::string fingerprint;  // As in RequestIdentity.
+  int choice_count = 1;
   bool is_streamed = false;
-  json choice_count;
-  const std::string fingerprint = co_await context.RunOnWorker([&] {
-    ApiResult<json> body = context.ParseBody();
-    if (!body) return std::string();
-    is_streamed = body->value("stream", json()) == true;
-    choice_count = body->value("n", json());
-    return ComputeRequestIdentity(context.GetRequest().path, *std::move(body), context.body,
-                                  /*template_uses_effort=*/false)
-        .fingerprint;
-  });
-  if (fingerprint.empty()) co_return std::unexpected(error);
+  bool is_chat = false;
+};
+
+// True if the cause of `error` can be a deletion since an earlier request with the same key.
+bool CanBeRepeatAfterDeletion(const RequestContext& context, const ApiError& error) {
+  const std::string key = context.GetRequest().GetHeader("idempotency-key");
+  return error.status == 404 && !key.empty() && IsValidIdempotencyKey(key);
+}
+
+// Delivers the responses that the same request has stored under its Idempotency-Key. Fails with
+// `error` if there are none.
+RouteResult DeliverStoredAnswer(RequestContext& context, RepeatedRequest repeat, ApiError error) {
+  if (repeat.fingerprint.empty()) co_return std::unexpected(error);
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::string record_key, co_await SelectRecordKey(context));
-  const int call_count = choice_count.is_number() ? std::max(choice_count.get<int>(), 1) : 1;
   std::vector<ClientCall> calls;
   bool is_background = false;
-  while (std::ssize(calls) < call_count) {
+  while (std::ssize(calls) < repeat.choice_count) {
     const std::string choice_key = GetChoiceKey(record_key, calls.size());
     const ApiResult<RecordRead> record =
         co_await context.ReadRecord("", choice_key, /*is_header_only=*/true);
     if (!record) co_return std::unexpected(record.error().status == 404 ? error : record.error());
     const RecordMetadata metadata = DecodeRecordMetadata(record->header->api_metadata());
-    if (metadata.request_fingerprint != fingerprint) co_return std::unexpected(error);
+    if (metadata.request_fingerprint != repeat.fingerprint) co_return std::unexpected(error);
     is_background = metadata.is_background;
     context.id = record->header->response_id();
     calls.emplace_back(ResumeCall{context.id, context.principal.GetRecordOwner()});
   }
   if (!context.deadline->StopTimer()) co_return MakePreparationRefusal();
-  ChatFormat chat_format({.choice_count = call_count});
+  ChatFormat chat_format({.choice_count = repeat.choice_count});
   ResponsesFormat responses_format;
-  AnswerFormat& format = is_chat ? static_cast<AnswerFormat&>(chat_format) : responses_format;
-  if (is_background && !is_streamed) co_return co_await ReadAnswer(context, format);
-  co_return co_await DeliverAnswers(context, std::move(calls), format, is_streamed);
+  AnswerFormat& format =
+      repeat.is_chat ? static_cast<AnswerFormat&>(chat_format) : responses_format;
+  if (is_background && !repeat.is_streamed) co_return co_await ReadAnswer(context, format);
+  co_return co_await DeliverAnswers(context, std::move(calls), format, repeat.is_streamed);
+}
+
+// For a request that cannot be parsed: tries DeliverStoredAnswer if the cause is a deleted file.
+RouteResult RepeatStoredAnswer(RequestContext& context, ApiError error, bool is_chat) {
+  if (!CanBeRepeatAfterDeletion(context, error)) co_return std::unexpected(error);
+  RepeatedRequest repeat{.is_chat = is_chat};
+  repeat.fingerprint = co_await context.RunOnWorker([&] {
+    ApiResult<json> body = context.ParseBody();
+    if (!body) return std::string();
+    repeat.is_streamed = body->value("stream", json()) == true;
+    if (const json count = body->value("n", json()); count.is_number())
+      repeat.choice_count = std::max(count.get<int>(), 1);
+    return ComputeRequestIdentity(context.GetRequest().path, *std::move(body), context.body,
+                                  /*template_uses_effort=*/false)
+        .fingerprint;
+  });
+  co_return co_await DeliverStoredAnswer(context, repeat, error);
 }
 
 RouteResult CreateChatCompletion(RequestContext& context) {
@@ -418,6 +434,11 @@ RouteResult CreateResponse(RequestContext& context) {
     if (!request.metadata.earlier_turns)
       request.metadata.earlier_turns = LinkEarlierTurns(request.messages, /*previous=*/nullptr);
     const ApiStatus status = co_await RunFileSearchTool(context, *file_search, request);
+    if (!status && CanBeRepeatAfterDeletion(context, status.error())) {
+      const RepeatedRequest repeat{.fingerprint = context.request_identity.fingerprint,
+                                   .is_streamed = request.is_streamed};
+      co_return co_await DeliverStoredAnswer(context, repeat, status.error());
+    }
     if (!status) co_return std::unexpected(status.error());
   }
   ResponsesFormat format;

@@ -41,7 +41,7 @@ Result<Catalog::Entries> BuildEntriesSparingFiles(
   SEQSPLIT_ASSIGN_OR_RETURN(Catalog::Entries entries,
                             BuildMergedEntries(catalog, batch, *warnings));
   for (const FileInfo& file : files) {
-    if (!catalog.IsDeleted(FormatStepMarkerKey(file)))
+    if (!IsInternalPurpose(file.purpose) || !catalog.IsDeleted(FormatStepMarkerKey(file)))
       (*kept_files)[FormatBlobMarkerKey(file)] = file;
   }
   const auto is_kept = [&](const auto& entry) { return kept_files->contains(entry.key()); };
@@ -62,10 +62,12 @@ RouteResult MergeBatch(RequestContext& context) {
   });
   if (!status) co_return std::unexpected(status.error());
   std::vector<FileInfo> ambiguous_files;
+  std::vector<std::string> erased_file_warnings;
   const auto remove_records = [&](Library& library) -> Result<std::vector<std::string>> {
     SEQSPLIT_RETURN_IF_ERROR(DeleteBlobsOfErasedMatters(library, batch));
     SEQSPLIT_RETURN_IF_ERROR(DeferReplacements(library, batch));
-    SEQSPLIT_ASSIGN_OR_RETURN(ambiguous_files, ListAmbiguouslyDeletedFiles(library, batch));
+    SEQSPLIT_ASSIGN_OR_RETURN(ambiguous_files,
+                              ListAmbiguouslyDeletedFiles(library, batch, erased_file_warnings));
     return RemoveRecordsOfAbsentFiles(library, batch);
   };
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<std::string> omitted_ids,
@@ -103,7 +105,9 @@ RouteResult MergeBatch(RequestContext& context) {
       reply["warnings"].push_back(warning);
     reply["kept_record_ids"].push_back(file.manifest_id);
     for (const std::string& id : file.byte_part_ids) reply["kept_record_ids"].push_back(id);
+    for (const std::string& id : file.text_part_ids) reply["kept_record_ids"].push_back(id);
   }
+  if (!erased_file_warnings.empty()) reply["erased_file_warnings"] = erased_file_warnings;
   reply["omitted_record_ids"] = omitted_ids;
   co_return BuildJsonResponse(reply);
 }

@@ -36,6 +36,7 @@ ApiStatus ParseRankingOptions(RequestFields fields, SearchRequest& request) {
 ApiError DescribeIncompleteResult(const SearchResult& result, bool is_index_full) {
   const std::string cause =
       result.has_unreachable_files ? "Some files are only on unreachable machines"
+      : result.has_changed_files   ? "Files were replaced or deleted during each attempt to search"
       : is_index_full
           ? "This node's search index has reached an eighth of its memory budget"
           : fmt::format("This node has yet to index {} of the files", result.unindexed_file_count);

@@ -23,6 +23,10 @@ import { showReviews } from "./reviews.js";
 const KEY_STORAGE_NAME = "seqsplit_api_key";
 const SIGN_OUT_REASON_STORAGE_NAME = "seqsplit_sign_out_reason";
 const INCOMPLETE_LIST_REFRESH_DELAY_MS = 5000;
+// A new conversation's URL has its sharing choice, so that a reload, Back and another node's page keep it.
+const SHARED_ASK_NAME = "ask";
+const PRIVATE_ASK_NAME = "ask-privately";
+const ASK_NAMES = [SHARED_ASK_NAME, PRIVATE_ASK_NAME];
 
 let client = null;
 let account = null; // The body of GET /v1/me.
@@ -116,16 +120,25 @@ function openNewConversation() {
   });
 }
 
+function startMatterConversation(matterId, fileIds, isInitiallyShared) {
+  const formatHash = (isShared) => formatMatterHash(matterId, isShared ? SHARED_ASK_NAME : PRIVATE_ASK_NAME, ...fileIds);
+  newConversationUrl = formatHash(isInitiallyShared);
+  conversation.startInMatter(matterId, fileIds, isInitiallyShared, (isShared) => {
+    newConversationUrl = formatHash(isShared);
+    if (!getElement("chat-view").hidden) setConversationUrl();
+  });
+}
+
 function showNewConversation() {
   history.pushState(null, "", location.pathname);
   return showView();
 }
 
-/** The prefix "#matter/ID/" selects that matter's conversation, before "ask" or "conversation". */
+/** The prefix "#matter/ID/" selects that matter's conversation, before one of ASK_NAMES or "conversation". */
 function parseHash() {
   const parts = location.hash.slice(1).split("/");
   if (parts[0] !== "matter") return { parts };
-  return { matterId: parts[1], parts: ["ask", "conversation"].includes(parts[2]) ? parts.slice(2) : ["matters"] };
+  return { matterId: parts[1], parts: [...ASK_NAMES, "conversation"].includes(parts[2]) ? parts.slice(2) : ["matters"] };
 }
 
 async function showView() {
@@ -163,12 +176,10 @@ async function showView() {
   // No question can be asked until the stored documents are loaded.
   if (opensConversation) conversation.input.disabled = Boolean(id || matterId);
   conversation.input.focus();
-  if (opensConversation && name === "ask") {
-    newConversationUrl = formatMatterHash(matterId, ...parts);
-    conversation.startInMatter(matterId, parts.slice(1));
-  }
+  if (opensConversation && ASK_NAMES.includes(name)) startMatterConversation(matterId, parts.slice(1), name === SHARED_ASK_NAME);
+  if (opensConversation && name === "conversation") conversation.client.matterId = matterId;
   const ownListing = await refreshHistory();
-  if (!opensConversation || !id || name === "ask" || signal.aborted || !ownListing) return;
+  if (!opensConversation || !id || ASK_NAMES.includes(name) || signal.aborted || !ownListing) return;
   const listing = matterId ? await listMatterRecords(matterId, signal) : ownListing;
   if (signal.aborted || !listing) return;
   const versions = listing.conversations.find((candidate) => candidate.id === id);
@@ -186,9 +197,8 @@ async function showView() {
   showHistory(ownListing);
 }
 
-/** Makes `conversation` a shared one. Returns the result of listRecords, or nothing after a failure. */
+/** Returns the result of listRecords for the shared `conversation`, or nothing after a failure. */
 async function listMatterRecords(matterId, signal) {
-  conversation.client.matterId = matterId;
   try {
     await readMatter(client, matterId, signal);
     return await listRecords(conversation.client);
@@ -255,10 +265,19 @@ function showFileInput() {
   if (getElement("chat-view").hidden || !conversation.find(".attach").checkVisibility()) showNewConversation();
 }
 
-offerOpenerDraft(({ question, files }) => {
+/** Makes `conversation` private, or replaces it by a private one. Returns false if the person declines that. */
+function openPrivateConversation() {
+  conversation.clearSharing();
+  if (conversation.client.matterId) showNewConversation();
+  return !conversation.client.matterId;
+}
+
+offerOpenerDraft(({ question, files, isShared }) => {
   if (files.length > 0 || getElement("chat-view").hidden) showFileInput();
+  if (!isShared && !openPrivateConversation()) return false;
   conversation.input.value = [question, conversation.input.value].filter(Boolean).join("\n");
   for (const file of files) conversation.attachments.attachFile(file);
+  return true;
 });
 
 // A file dropped anywhere is attached. The browser would otherwise leave the page to open it.

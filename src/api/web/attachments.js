@@ -112,9 +112,10 @@ export class Attachments {
 
   /**
    * Caches the context of a first message's `documents`. No question waits for this: the scheduler
-   * decides whether to reuse the running prefill or to answer from passages.
+   * decides whether to reuse the running prefill or to answer from passages. Only the first
+   * `cacheableCount` documents are sent.
    */
-  async prefillDocuments(documents) {
+  async prefillDocuments(documents, cacheableCount = documents.length) {
     // A node completes every prefill that it has started, so none starts before the last file.
     const isConverting = this.#entries.some((entry) => !entry.document && !entry.error);
     const content = buildMessagePrefix(documents);
@@ -124,13 +125,13 @@ export class Attachments {
     this.cancelPrefill();
     if (documents.length === 0) return;
     const { signal } = (this.#prefillController = new AbortController());
-    const messages = [{ role: "user", content }];
+    const messages = [{ role: "user", content: content.slice(0, cacheableCount) }];
     const entries = this.#entries.filter((entry) => documents.includes(entry.document));
     const setStatus = (text) => entries.forEach(({ status }) => (status.textContent = text));
     const onProgress = (share) => setStatus(`Reading… ${Math.floor(share * 100)}%. You can ask now`);
     onProgress(0);
     try {
-      await this.client.streamPrefill({ messages, signal, onProgress });
+      if (cacheableCount > 0) await this.client.streamPrefill({ messages, signal, onProgress });
       setStatus(this.lengthNotices.hasChildNodes() ? "" : "Ready");
     } catch (error) {
       // The question reports any other failure itself.

@@ -57,7 +57,7 @@ export class Conversation {
     this.viewer = new DocumentViewer(content, (file, passage) => openFileViewer(clusterClient, file, passage));
     this.attachments = new Attachments(content, client, () => {
       const documents = this.#showDocuments();
-      if (this.#turns.length === 0 && !this.#active) this.attachments.prefillDocuments(documents);
+      if (this.#turns.length === 0 && !this.#active) this.#prefillFirstMessage(documents);
     });
     this.input = this.find(".composer textarea");
     submitOnEnter(this.input);
@@ -75,15 +75,24 @@ export class Conversation {
     this.showRecordDetails({ model: client.model.id });
   }
 
-  /** Prepares the first question about `fileIds` of a matter or, without any, over all of its files. */
-  startInMatter(matterId, fileIds) {
+  /**
+   * Prepares the first question about `fileIds` of a matter or, without any, over all of its files.
+   * `isShared` is the initial sharing choice, and `onSharingChange` receives each later one.
+   */
+  startInMatter(matterId, fileIds, isShared, onSharingChange) {
     return this.#runExclusively(async (signal) => {
       this.#matter = new ConversationMatter(this.find(".chat"), this.client, { id: matterId, usesSearch: fileIds.length === 0 });
+      this.#matter.initializeSharing(isShared, onSharingChange);
       await this.#matter.showHeading(true, signal);
       for (const fileId of fileIds) this.attachments.attachStoredFile(fileId);
       this.#showDocuments();
       this.input.disabled = false;
     });
+  }
+
+  /** Clears the sharing choice, unless a question has fixed it. */
+  clearSharing() {
+    this.#matter?.clearSharing();
   }
 
   // A former member keeps a private conversation, which then no longer searches the matter.
@@ -157,6 +166,13 @@ export class Conversation {
   showRecordDetails({ model, expires_unix_ms: expiryTime }) {
     const expiry = expiryTime ? ` Deleted after ${formatDate(expiryTime)}.` : "";
     this.find(".record-details").textContent = `Model: ${model}.${expiry}`;
+  }
+
+  // All members share a prefill that has `matterId`, and the person can clear the sharing choice until
+  // the first question. So such a prefill ends before the first document that is no file of the matter.
+  #prefillFirstMessage(documents) {
+    const privateIndex = this.client.matterId ? documents.findIndex(({ fileId }) => !fileId) : -1;
+    this.attachments.prefillDocuments(documents, privateIndex < 0 ? documents.length : privateIndex);
   }
 
   // A reopened conversation's documents may have been evicted from the cache. They must stay out of
@@ -405,7 +421,11 @@ export class Conversation {
   }
 
   showError(error, isStored = false) {
-    const getDraft = () => ({ question: this.input.value, files: this.attachments.listUnstoredFiles() });
+    const getDraft = () => ({
+      question: this.input.value,
+      files: this.attachments.listUnstoredFiles(),
+      isShared: Boolean(this.client.matterId),
+    });
     if (error.code === "origin_rejected") return this.showNotices(createOriginNotice(error, getDraft));
     const isFull = LENGTH_ERROR_CODES.includes(error.code);
     let cause = isFull ? "The documents and messages are too long for this request. " : "";

@@ -7,6 +7,7 @@ import { formatMatterHash, getMatterName, readMatter } from "./matter_api.js";
 export class ConversationMatter {
   #sharingCheckbox = createElement("input", { type: "checkbox", className: "share" });
   #sharingStatus = createElement("span", { className: "sharing-status muted" });
+  #canShare = false;
 
   /**
    * `client` is the conversation's RecordClient, whose `matterId` is set while it is shared.
@@ -16,7 +17,26 @@ export class ConversationMatter {
     Object.assign(this, { chat, client, settings });
   }
 
-  /** Shows the matter above the conversation. An editor's new conversation is shared by default. */
+  /** Sets a new conversation's sharing choice. `onChange` receives each later one. */
+  initializeSharing(isShared, onChange) {
+    this.#sharingCheckbox.checked = isShared;
+    this.#sharingCheckbox.onchange = () => {
+      this.#applySharing();
+      onChange(this.#sharingCheckbox.checked);
+    };
+  }
+
+  clearSharing() {
+    if (!this.#sharingCheckbox.checked || this.#sharingCheckbox.disabled) return;
+    this.#sharingCheckbox.checked = false;
+    this.#sharingCheckbox.onchange();
+  }
+
+  #applySharing() {
+    this.client.matterId = this.#canShare && this.#sharingCheckbox.checked ? this.settings.id : undefined;
+  }
+
+  /** Shows the matter above the conversation, and an editor's sharing choice if that `isNew`. */
   async showHeading(isNew, signal) {
     const matter = await readMatter(this.client.client, this.settings.id, signal);
     const canEdit = matter.role === "edit";
@@ -28,9 +48,8 @@ export class ConversationMatter {
     this.isReadOnly = Boolean(this.client.matterId) && !canEdit;
     chat.classList.toggle("read-only", this.isReadOnly);
     if (!isNew || !canEdit) return this.showSharingStatus();
-    this.#sharingCheckbox.onchange = () => (this.client.matterId = this.#sharingCheckbox.checked ? matter.id : undefined);
-    this.#sharingCheckbox.checked = true;
-    this.client.matterId = matter.id;
+    this.#canShare = true;
+    this.#applySharing();
     const label = createElement("label", { className: "checkbox" }, this.#sharingCheckbox, "Share with the matter's members");
     return this.#sharingStatus.replaceChildren(label);
   }

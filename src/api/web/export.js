@@ -68,11 +68,14 @@ const parseCell = ({ textContent: text }) =>
 
 /** Returns the rows of the answer's tables, each followed by an empty row, and then its notices. */
 function listTableRows(turn) {
-  const tables = createElement("div", {}, ...renderMarkdown(turn.answer)).querySelectorAll("table");
+  const tables = createElement("div", {}, ...renderMarkdown(turn.answer)).querySelectorAll("table, .raw-table");
   const parseRow = (row) => Array.from(row.cells, parseCell);
+  // The cells of a table that the page shows as text are uncertain, so each line is one cell.
+  const parseRows = ({ rows, textContent }) =>
+    rows ? Array.from(rows, parseRow) : textContent.trim().split("\n").map((line) => [line]);
   const notices = copyWithoutControls(turn).querySelectorAll(".notice");
   return [
-    ...[...tables].flatMap((table) => [...Array.from(table.rows, parseRow), []]),
+    ...[...tables].flatMap((table) => [...parseRows(table), []]),
     ...Array.from(notices, (notice) => [notice.textContent]),
   ];
 }

@@ -9,12 +9,17 @@ const createLink = (href, text) => createElement("a", { href }, text);
 
 /**
  * The first argument is an ApiError with the code "origin_rejected". `getDraft` returns the unsent
- * {question, files}, which the other node's page receives. The key stays in this origin.
+ * {question, files, isShared}, which the other node's page receives. The key stays in this origin.
  */
 export function createOriginNotice({ message, nodeUrl }, getDraft) {
-  const link = Object.assign(createLink(`${nodeUrl}/${location.hash}`, "Continue there"), { target: "_blank" });
+  const link = Object.assign(createLink("", "Continue there"), { target: "_blank" });
+  // The fragment has the sharing choice, which can change while the notice is shown.
+  const updateUrl = () => (link.href = `${nodeUrl}/${location.hash}`);
+  updateUrl();
+  link.onpointerdown = link.onfocus = updateUrl;
   link.onclick = (event) => {
     event.preventDefault();
+    updateUrl();
     const tab = window.open(link.href);
     window.onmessage = ({ source, data }) => {
       if (source === tab && data === DRAFT_REQUEST) tab.postMessage(getDraft(), link.origin);
@@ -23,15 +28,17 @@ export function createOriginNotice({ message, nodeUrl }, getDraft) {
   return createNotice("error", `${message} `, link);
 }
 
-/** Any site can open this page and send a draft, so `addDraft` receives it only after a click. */
+/**
+ * Any site can open this page and send a draft, so `addDraft` receives it only after a click. The
+ * offer stays until `addDraft` returns true.
+ */
 export function offerOpenerDraft(addDraft) {
   window.addEventListener("message", ({ source, origin, data }) => {
     const { question, files } = data ?? {};
     const isDraft = typeof question === "string" && Array.isArray(files) && files.every((file) => file instanceof File);
     if (!window.opener || source !== window.opener || !isDraft || (!question && files.length === 0)) return;
     const acceptDraft = () => {
-      notice.remove();
-      addDraft({ question, files });
+      if (addDraft({ question, files, isShared: data.isShared === true })) notice.remove();
     };
     const text = `The page at ${origin} has an unsent question with ${formatQuantity(files.length, "file")}. `;
     const notice = createNotice("info draft-offer", text, createButton("Add it here", acceptDraft));

@@ -84,7 +84,7 @@ class TokenRenderer {
 
   #renderTable(token) {
     if (hasExcessCells(token) || hasShortDelimiter(token)) {
-      return createElement("pre", {}, ...this.#renderText(token.raw));
+      return createElement("pre", { className: "raw-table" }, ...this.#renderText(token.raw));
     }
     const renderCells = (cells) => cells.map((cell) => this.#renderChildren("span", cell));
     const rows = token.rows.map((cells) => createRow(renderCells(cells)));

@@ -20,7 +20,7 @@ function createMatterTable(matters) {
   const rows = sortByName(matters, getMatterName).map((matter) =>
     createRow([
       createLink(getMatterName(matter), formatMatterHash(matter.id)),
-      formatCount(matter.file_counts.total),
+      matter.file_counts.is_complete === false ? "Unknown" : formatCount(matter.file_counts.total),
       ROLE_LABELS[matter.role],
       formatDate(1000 * matter.last_active_at),
       matter.expires_at ? formatDate(1000 * matter.expires_at) : "Never",

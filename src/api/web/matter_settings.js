@@ -2,7 +2,7 @@
 
 import { createElement, createForm, createNotice, createSubmitButton, createTextInput } from "./dom.js";
 import { formatQuantity } from "./format.js";
-import { formatMatterPath, getMatterName } from "./matter_api.js";
+import { formatMatterPath, getMatterName, readMatter } from "./matter_api.js";
 
 export function createSettingsTab({ client, matter, notices, reloadView }) {
   const path = formatMatterPath(matter.id);
@@ -29,11 +29,14 @@ export function createSettingsTab({ client, matter, notices, reloadView }) {
     if (normalizeName(typedName.value) !== normalizeName(getMatterName(matter))) {
       return notices.append(createNotice("error", "Nothing was deleted: that is not the matter's name."));
     }
+    // The form's file count is as old as this view.
+    const { total } = (await readMatter(client, matter.id)).file_counts;
+    if (total > matter.file_counts.total && !confirm(`This matter now has ${formatQuantity(total, "file")}. Delete it anyway?`)) return;
     await client.sendChange("DELETE", path);
     location.hash = "#matters";
   };
   const retentionHelp = "Leave it empty to keep the matter. A change or a question counts as use; opening a file does not.";
-  const fileCount = formatQuantity(matter.file_counts.total, "file");
+  const fileCount = matter.file_counts.is_complete === false ? "files" : formatQuantity(matter.file_counts.total, "file");
   return [
     createForm(
       "matter-settings card",

@@ -6,11 +6,18 @@ export const formatReviewHash = ({ id, matterId }) => ["#reviews", id, matterId]
 
 export const formatReviewPath = (id) => `/v1/reviews/${encodeURIComponent(id)}`;
 
-const formatPrecondition = (revision) => (revision === undefined ? "" : `?expected_revision=${revision}`);
+function formatPrecondition(revision, maxRemovedVerdictCount) {
+  if (revision === undefined) return "";
+  const verdictLimit = maxRemovedVerdictCount === undefined ? "" : `&max_removed_verdict_count=${maxRemovedVerdictCount}`;
+  return `?expected_revision=${revision}${verdictLimit}`;
+}
 
-/** Creates the review, or replaces the one with `id` if that still has `revision`. Returns the URL fragment that shows it. */
-export async function storeReview(client, { id = `rev_${generateId()}`, matterId, revision }, body) {
-  await client.requestInMatter(matterId, "PUT", formatReviewPath(id) + formatPrecondition(revision), body);
+/**
+ * Creates the review, or replaces the one with `id` if that still has `revision` and loses at most
+ * `maxRemovedVerdictCount` verdicts. Returns the URL fragment that shows it.
+ */
+export async function storeReview(client, { id = `rev_${generateId()}`, matterId, revision, maxRemovedVerdictCount }, body) {
+  await client.requestInMatter(matterId, "PUT", formatReviewPath(id) + formatPrecondition(revision, maxRemovedVerdictCount), body);
   return formatReviewHash({ id, matterId });
 }
 

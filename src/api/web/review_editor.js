@@ -4,7 +4,7 @@ import { Attachments } from "./attachments.js";
 import { createButton, createElement, createNotice, getElement } from "./dom.js";
 import { formatQuantity } from "./format.js";
 import { getFilePath, listItems } from "./matter_api.js";
-import { storeChecklist, storeReview } from "./review_api.js";
+import { formatReviewPath, storeChecklist, storeReview } from "./review_api.js";
 
 const cloneTemplate = (id) => getElement(id).content.firstElementChild.cloneNode(true);
 
@@ -15,6 +15,8 @@ function setInputText(input, text) {
 }
 
 const getInputText = (input) => (input.value === input.defaultValue ? input.dataset.originalText : input.value.trim().toWellFormed());
+
+const formatColumn = ({ question, type, rule }) => JSON.stringify([question, type, rule ?? ""]);
 
 /** Returns the ReviewEditor that the page shows, if any. */
 export const findOpenEditor = () => document.querySelector("main:not([hidden]) .review-editor")?.editor;
@@ -46,7 +48,14 @@ export class ReviewEditor {
       runAction(() => this.#showDocuments());
     };
     this.find(".checklist-choice").onchange = () => this.#applyChecklist();
-    this.find(".save-checklist").onclick = () => runAction(() => this.#saveChecklist());
+    this.find(".save-checklist").onclick = async () => {
+      this.find(".save-checklist").disabled = true;
+      await runAction(() => this.#saveChecklist());
+      this.find(".save-checklist").disabled = false;
+    };
+    this.find(".checklist-name").onkeydown = ({ key, isComposing, repeat }) => {
+      if (key === "Enter" && !isComposing && !repeat) this.find(".save-checklist").click();
+    };
     this.find(".delete-checklist").onclick = () => runAction(() => this.#deleteChecklist());
     this.find(".review-name").value = review?.name ?? "";
     (review?.columns ?? [{}]).forEach((column) => this.#addColumn(column));
@@ -151,7 +160,7 @@ export class ReviewEditor {
     this.find(".delete-checklist").hidden = !checklist;
     if (!checklist) return;
     const columns = [...this.#listColumns(), ...checklist.columns];
-    const distinctColumns = new Map(columns.map((column) => [`${column.question}\n${column.rule}`, column]));
+    const distinctColumns = new Map(columns.map((column) => [formatColumn(column), column]));
     this.find(".review-columns").replaceChildren();
     distinctColumns.forEach((column) => this.#addColumn(column));
   }
@@ -182,13 +191,39 @@ export class ReviewEditor {
   }
 
   // A column with another question, type or rule is a new one.
-  #countRemovedVerdicts(documents, columns) {
-    if (!this.review) return 0;
-    const formatColumn = ({ question, type, rule }) => JSON.stringify([question, type, rule ?? ""]);
+  #listRemovedCellIds(documents, columns) {
+    if (!this.review) return new Set();
     const keptColumns = this.review.columns.filter((column) => columns.map(formatColumn).includes(formatColumn(column)));
     const listCellIds = (rows, rowColumns) => new Set(rows.flatMap((row) => rowColumns.map(({ id }) => `${row.id}-${id}`)));
     const [oldIds, keptIds] = [listCellIds(this.review.documents, this.review.columns), listCellIds(documents, keptColumns)];
-    return this.review.results.filter(({ verdict, cell_id: id }) => verdict && oldIds.has(id) && !keptIds.has(id)).length;
+    return new Set([...oldIds].filter((id) => !keptIds.has(id)));
+  }
+
+  async #listCellIdsWithVerdicts(cellIds) {
+    if (cellIds.size === 0) return [];
+    const { results } = await this.client.requestInMatter(this.ownerMatterId, "GET", formatReviewPath(this.review.id));
+    return results.filter(({ verdict, cell_id: id }) => verdict && cellIds.has(id)).map(({ cell_id: id }) => id);
+  }
+
+  // A verdict does not change the table's revision, and a colleague can give one until the edit is stored. So the table is
+  // read after each confirmation and each conflict. Returns the result of storeReview, or undefined if the person declines.
+  async #storeAfterConfirmation(reference, body) {
+    const cellIds = this.#listRemovedCellIds(body.documents, body.columns);
+    for (let confirmedIds = new Set(), hasConflict = false; ; ) {
+      const ids = await this.#listCellIdsWithVerdicts(cellIds);
+      if (ids.some((id) => !confirmedIds.has(id))) {
+        if (!confirm(`This removes ${formatQuantity(ids.length, "verdict")} of changed columns or removed rows. Save anyway?`)) return undefined;
+        [confirmedIds, hasConflict] = [new Set(ids), false];
+        continue;
+      }
+      if (hasConflict) throw new Error("Somebody has changed this table since you clicked Edit, so nothing was saved. Cancel, and edit it again.");
+      try {
+        return await storeReview(this.client, { ...reference, maxRemovedVerdictCount: cellIds.size > 0 ? confirmedIds.size : undefined }, body);
+      } catch (error) {
+        if (error.code !== "conflict") throw error;
+        hasConflict = true;
+      }
+    }
   }
 
   async #storeTable() {
@@ -201,14 +236,8 @@ export class ReviewEditor {
     if (documents.length === 0) throw new Error("Choose a matter, or add files.");
     const name = this.find(".review-name").value.trim() || `Review of ${documents.length} document(s)`;
     const matterId = this.review ? this.ownerMatterId : this.editableMatterIds.find((id) => id === this.matterId);
-    const verdictCount = this.#countRemovedVerdicts(documents, columns);
-    const question = `This removes ${formatQuantity(verdictCount, "verdict")} of changed columns or removed rows. Save anyway?`;
-    if (verdictCount > 0 && !confirm(question)) return;
     const reference = { id: this.review?.id, matterId, revision: this.review?.revision };
-    const hash = await storeReview(this.client, reference, { name, documents, columns }).catch((error) => {
-      if (error.code !== "conflict") throw error;
-      throw new Error("Somebody has changed this table since you clicked Edit, so nothing was saved. Cancel, and edit it again.");
-    });
-    await this.#close(hash);
+    const hash = await this.#storeAfterConfirmation(reference, { name, documents, columns });
+    if (hash) await this.#close(hash);
   }
 }

@@ -20,6 +20,7 @@ export class ReviewTable {
     Object.assign(this, { client, review, canEdit, runAction });
     this.request = (method, suffix, ...rest) =>
       client.requestInMatter(matterId, method, `${formatReviewPath(review.id)}/${suffix}`, ...rest);
+    this.readReview = () => client.requestInMatter(matterId, "GET", formatReviewPath(review.id));
     const headings = review.columns.map(({ question, rule }) =>
       createElement("div", {}, question, rule && createElement("div", { className: "rule" }, `Rule: ${rule}`)),
     );
@@ -81,11 +82,22 @@ export class ReviewTable {
     ];
   }
 
+  // `shownRevision` is that of the cell's verdict on this page, which a colleague can have replaced since.
+  async #storeVerdict(cellId, verdict, shownRevision) {
+    try {
+      this.#showVerdict(await this.request("PUT", `verdicts/${encodeURIComponent(cellId)}?expected_verdict_revision=${shownRevision}`, { verdict }));
+    } catch (error) {
+      if (error.code !== "conflict") throw error;
+      const { results } = await this.readReview();
+      results.filter(({ type }) => type === "verdict").forEach((result) => this.showResult(result));
+      throw new Error("A colleague has given a verdict in this cell, so nothing was saved. It is shown now, and another click changes it.");
+    }
+  }
+
   // A second click on a verdict withdraws it.
-  #showVerdict({ cell_id: cellId, verdict, person_name: personName }) {
+  #showVerdict({ cell_id: cellId, verdict, person_name: personName, revision = 0 }) {
     const buttons = Object.entries(VERDICTS).map(([choice, label]) => {
-      const body = { verdict: choice === verdict ? null : choice };
-      const storeVerdict = async () => this.#showVerdict(await this.request("PUT", `verdicts/${encodeURIComponent(cellId)}`, body));
+      const storeVerdict = () => this.#storeVerdict(cellId, choice === verdict ? null : choice, revision);
       const button = createButton(label, () => this.runAction(storeVerdict), choice);
       return Object.assign(button, { ariaPressed: String(choice === verdict), disabled: !this.canEdit });
     });

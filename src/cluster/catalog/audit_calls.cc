@@ -24,6 +24,8 @@ void AuditCalls::AnswerRead(CallId call_id, const ReadAuditCall& call) {
     return;
   }
   AuditRead read{.entries = ListAuditValues(context_.catalog, call.key_prefix)};
+  for (const wire::CatalogEntry* entry : context_.catalog.ListAuditEntries(call.key_prefix))
+    read.cluster_times_ms[entry->key()] = entry->version();
   for (const wire::MemberKey& member : context_.storage_set.GetConfiguration().member_keys())
     read.member_nodes.push_back(member.node_id());
   read.is_first_storage_node =

@@ -43,6 +43,20 @@ auto GetPrecedence(const wire::CatalogEntry& entry) {
       GetLogicalTime(entry), entry.uncapped_version(), entry.value());
 }
 
+// Orders entries of equal precedence: the later expiry wins, and then the greater encoding.
+auto GetTieBreaker(const wire::CatalogEntry& entry) {
+  const bool is_unlimited = entry.has_retention_ms() && entry.retention_ms() <= 0;
+  return std::tuple(is_unlimited, entry.retention_ms(), entry.record_created_unix_ms(),
+                    entry.SerializeAsString());
+}
+
+// The order must be total, because the digests cover every field. Nodes that kept different entries
+// for one key would never have equal digests, which the restoration of a store requires.
+bool SupersedesEntry(const wire::CatalogEntry& entry, const wire::CatalogEntry& held_entry) {
+  const auto order = GetPrecedence(entry) <=> GetPrecedence(held_entry);
+  return order != 0 ? order > 0 : GetTieBreaker(entry) > GetTieBreaker(held_entry);
+}
+
 // A marker with a version limit is from another cluster, and can leave this one's copy.
 std::optional<uint64_t> ParseDeletedBlobHash(const wire::CatalogEntry& entry) {
   if (entry.kind() != wire::CatalogEntry::DELETION || entry.has_setting_version_limit() ||
@@ -148,7 +162,10 @@ wire::CatalogEntry Catalog::BuildMarker(wire::CatalogEntry::Kind kind,
   marker.set_version(std::max(marker.version(), record.created_cluster_time_ms()));
   if (record.has_retention_ms()) marker.set_retention_ms(record.retention_ms());
   marker.set_record_created_unix_ms(record.created_unix_ms());
-  if (kind == wire::CatalogEntry::DELETION && IsBlobPrincipal(record.principal()))
+  const wire::CatalogEntry* purge = Find(wire::CatalogEntry::PURGE, record.principal());
+  const bool has_owner_expired = purge != nullptr && purge->value() == kExpiryPurgeValue;
+  if (kind == wire::CatalogEntry::DELETION &&
+      (IsBlobPrincipal(record.principal()) || has_owner_expired))
     marker.set_value(kBlobRecordMarkerValue);
   return marker;
 }
@@ -336,7 +353,7 @@ bool Catalog::Insert(const wire::CatalogEntry& entry) {
   const auto [item, is_new] = bucket.entries.try_emplace({entry.kind(), entry.key()});
   HeldEntry& held = item->second;
   if (!is_new) {
-    if (GetPrecedence(entry) <= GetPrecedence(held.entry)) return false;
+    if (!SupersedesEntry(entry, held.entry)) return false;
     ToggleDigests(bucket, held.entry);
     bucket.markers.erase(held.change_number);
   }

@@ -7,7 +7,6 @@
 namespace seqsplit {
 namespace {
 
-constexpr Duration kOrderingTimeout = std::chrono::seconds(20);
 constexpr int kMaxRecentChangeCount = 64;
 constexpr int kStarvedProposalCount = 5;
 

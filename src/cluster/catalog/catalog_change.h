@@ -9,6 +9,9 @@
 
 namespace seqsplit {
 
+// How long a call waits for a Paxos slot beside concurrent changes.
+inline constexpr Duration kOrderingTimeout = std::chrono::seconds(20);
+
 struct PreparedChange {
   Catalog::Entries entries;
   // See RegistryChange.

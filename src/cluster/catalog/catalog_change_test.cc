@@ -42,6 +42,33 @@ TEST(CatalogChangeTest, ConfirmationWaitsUntilTheOtherSideHasLostItsLeases) {
     EXPECT_THAT(ReadRegistry(cluster, index, "key/"), IsEmpty());
 }
 
+TEST(CatalogChangeTest, DISABLED_ChangeBesideACutLinkIsConfirmedOnceTheOtherEndHasPulledIt) {
+  for (const bool has_other_changes : {false, true}) {
+    TestCluster cluster(3);
+    cluster.cut_links = {{0, 2}};
+    cluster.UpdateViews();
+    cluster.RunFor(10s);
+    bool delays_exchanges = true;
+    cluster.drops_message = [&](int, int receiver, const wire::ReplicationMessage& message) {
+      return delays_exchanges && receiver == 2 && message.has_sync_reply();
+    };
+    const CallId call_id = cluster.StartCall(0, WriteRegistryCall{"key/a", "1"});
+    cluster.RunFor(1s);
+    EXPECT_FALSE(cluster.HasEvent(call_id)) << "node 2 has a lease, and lacks the change";
+    delays_exchanges = false;
+    cluster.GetReplication(2).HandleConnectionReset(TestCluster::GetName(1));
+    for (int step = 0; step < 100 && !cluster.HasEvent(call_id); ++step) {
+      wire::ReplicationMessage message;
+      if (has_other_changes) message.add_catalog_entries()->set_key(fmt::format("other/{}", step));
+      cluster.GetReplication(1).HandleMessage(TestCluster::GetName(0), message);
+      cluster.RunFor(20ms);
+    }
+    ASSERT_TRUE(cluster.HasEvent(call_id)) << "it awaits the end of a lease: " << has_other_changes;
+    EXPECT_THAT(cluster.GetReplication(2).ListRegistryEntries("key/"), SizeIs(1));
+    EXPECT_FALSE(GetErrorCode(cluster.WaitForEvent(call_id)));
+  }
+}
+
 TEST(CatalogChangeTest, KeyIsCheckedAfterTheSyncWithAMajority) {
   TestCluster cluster(3);
   cluster.Call(0, WriteRegistryCall{"key/a", "1"});
@@ -202,6 +229,35 @@ TEST(CatalogChangeTest, SlowProposerGetsASlotWhileAnotherProposesContinuously) {
   cluster.drops_message = [](int, int, const auto&) { return false; };
   cluster.RunFor(1s);
   EXPECT_THAT(ReadRegistry(cluster, 2, "key/"), SizeIs(2));
+}
+
+TEST(CatalogChangeTest, ChangeThroughASlowLinkEndsWhileAnotherNodeProposesContinuously) {
+  for (const bool is_ordered : {false, true}) {
+    TestCluster cluster(3);
+    // Node 0 gets each vote only after node 1 has had the time to win a slot.
+    std::vector<std::pair<int, wire::ReplicationMessage>> delayed_votes;
+    cluster.drops_message = [&](int sender, int receiver, const wire::ReplicationMessage& message) {
+      if (receiver != 0 || !message.has_quorum_reply()) return false;
+      delayed_votes.emplace_back(sender, message);
+      return true;
+    };
+    const CallId call_id = cluster.StartCall(
+        0, MakeCall("", {.writes = {{"key/slow", "1"}}, .is_ordered = is_ordered}));
+    std::vector<CallId> fast_call_ids;
+    for (int step = 0; step < 50; ++step) {
+      cluster.DeliverAll();
+      const auto votes = std::exchange(delayed_votes, {});
+      if (fast_call_ids.empty() || cluster.HasEvent(fast_call_ids.back()))
+        fast_call_ids.push_back(cluster.StartCall(1, MakeOrderedWrite("key/fast", "1")));
+      cluster.RunFor(60ms);
+      for (const auto& [sender, message] : votes)
+        cluster.GetReplication(0).HandleMessage(TestCluster::GetName(sender), message);
+    }
+    ASSERT_TRUE(cluster.HasEvent(call_id)) << "is_ordered: " << is_ordered;
+    EXPECT_FALSE(GetErrorCode(cluster.WaitForEvent(call_id)));
+    for (const CallId fast_call_id : fast_call_ids)
+      EXPECT_FALSE(GetErrorCode(cluster.WaitForEvent(fast_call_id)));
+  }
 }
 
 TEST(CatalogChangeTest, AcceptedDecisionOfACrashedProposerIsCompleted) {

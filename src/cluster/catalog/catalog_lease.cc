@@ -247,10 +247,13 @@ Error CatalogLease::MakeQuorumError() const {
                 *excluding_nodes_.begin())};
   }
   if (storage_set.GetMembers().empty()) {
-    return {ErrorCode::kUnavailable,
-            "This node has not reached a member of its cluster that admits it. Start a majority of "
-            "the other machines, or set this one up with `seqsplit join`. Only `seqsplit init` and "
-            "`seqsplit up` create a cluster."};
+    return {
+        ErrorCode::kUnavailable,
+        "This node has not reached a member of its cluster that admits it. Start a majority of "
+        "the other machines, or set this one up with `seqsplit join`. If a node was removed since "
+        "this one joined, the secret is replaced: stop this node, run the command that `seqsplit "
+        "join-command` prints on a member, and start it again. Only `seqsplit init` and "
+        "`seqsplit up` create a cluster."};
   }
   std::string message = storage_set.AwaitsUpgrade()
                             ? "The upgrade has to merge the catalogs of all but one storage node."

@@ -54,6 +54,11 @@ void CatalogSync::DetectRetirement() {
   for (auto& [node, peer] : peers_) peer.request_id.reset();
 }
 
+bool CatalogSync::IsYielding() const {
+  return std::ranges::any_of(yield_end_times_,
+                             [&](const auto& entry) { return context_.core.now < entry.second; });
+}
+
 uint64_t CatalogSync::RequestExchange(const NodeId& node) {
   if (node == context_.view.self) return 0;
   Peer& peer = peers_[node];

@@ -44,9 +44,10 @@ class CatalogSync {
   void HandleTick();
   // Restarts restoration if a node has retired since it began.
   void DetectRetirement();
-  // No change of this node makes its first proposal before that time; see QuorumRequest.
-  void SetYieldEndTime(Instant time) { yield_end_time_ = time; }
-  bool IsYielding() const { return context_.core.now < yield_end_time_; }
+  // No change of this node makes its first proposal before the `time` of every starved `proposer`;
+  // see QuorumRequest.
+  void SetYieldEndTime(const NodeId& proposer, Instant time) { yield_end_times_[proposer] = time; }
+  bool IsYielding() const;
   void HandleRequest(const ReplyAddress& address, const wire::SyncRequest& request);
   void HandleReply(const NodeId& sender, const wire::ReplicationMessage& message);
 
@@ -110,7 +111,7 @@ class CatalogSync {
   std::map<NodeId, Peer> peers_;
   uint64_t restoration_id_ = 0;  // Not 0 during the second round.
   Instant restoration_start_time_;
-  Instant yield_end_time_;
+  std::map<NodeId, Instant> yield_end_times_;
   int blob_commit_machine_count_ = kCommitMachineCount;  // Of the latest set that was not joint.
 };
 

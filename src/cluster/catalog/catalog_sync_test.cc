@@ -86,6 +86,39 @@ size_t CountStoredEntries(TestCluster& cluster, int index) {
   return cluster.GetNode(index).store->LoadSnapshot().catalog.size();
 }
 
+// Two nodes can build a marker for one key in the same millisecond of cluster time.
+TEST(CatalogSyncTest, MarkersWithEqualVersionsConvergeAndAnEmptiedStoreIsRestored) {
+  wire::CatalogEntry marker;
+  marker.set_kind(wire::CatalogEntry::KEY_DELETION);
+  marker.set_key("key");
+  marker.set_is_tombstone(true);
+  marker.set_retention_ms(3'600'000);
+  marker.set_record_created_unix_ms(TestCluster(1).unix_ms);
+  std::vector<wire::CatalogEntry> expected_markers(4, marker);
+  expected_markers[0].set_record_created_unix_ms(marker.record_created_unix_ms() + 1);
+  expected_markers[1].set_retention_ms(marker.retention_ms() + 1);
+  expected_markers[2].set_retention_ms(0);
+  expected_markers[3].set_is_failure(true);
+  for (const wire::CatalogEntry& expected_marker : expected_markers) {
+    SCOPED_TRACE(expected_marker.ShortDebugString());
+    TestCluster cluster(3);
+    for (const int index : {0, 1}) {
+      wire::ReplicationMessage message;
+      *message.add_catalog_entries() = index == 0 ? marker : expected_marker;
+      cluster.GetReplication(index).HandleMessage(TestCluster::GetName(2), message);
+    }
+    cluster.RestartWithEmptyDisk(2);
+    cluster.RunFor(15s);
+    for (const int index : {0, 1, 2}) {
+      const StoreSnapshot snapshot = cluster.GetNode(index).store->LoadSnapshot();
+      EXPECT_TRUE(snapshot.state.is_restored());
+      const auto stored = std::ranges::find(snapshot.catalog, "key", &wire::CatalogEntry::key);
+      ASSERT_NE(stored, snapshot.catalog.end());
+      EXPECT_EQ(stored->ShortDebugString(), expected_marker.ShortDebugString());
+    }
+  }
+}
+
 TEST(CatalogSyncTest, NewMarkersDoNotSendTheEarlierOnesAgain) {
   TestCluster cluster(3);
   AddMarkers(cluster, "earlier", 5000);

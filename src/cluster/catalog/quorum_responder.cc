@@ -17,9 +17,10 @@ void QuorumResponder::HandleRequest(const ReplyAddress& address,
                                     const wire::QuorumRequest& request) {
   if (pending_.size() >= kMaxPendingRequestCount) return;
   // A later proposer completes an accepted decision, so the second phase needs no wait.
-  if (request.is_starved())
-    sync_.SetYieldEndTime(context_.core.now +
-                          (request.has_decision() ? Duration() : kYieldDuration));
+  if (request.is_starved()) {
+    sync_.SetYieldEndTime(
+        address.node, context_.core.now + (request.has_decision() ? Duration() : kYieldDuration));
+  }
   // The sender's configuration is a chosen one, and has the ID of the decision's change.
   const wire::Decision& decision = context_.store.GetVoterState().acceptor().decision();
   if (decision.configuration().slot() == request.configuration().slot() &&

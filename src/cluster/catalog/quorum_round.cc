@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kRetryPeriod = std::chrono::seconds(3);
+// Each new slot voids the votes, so a round never ends while slots are shorter than its round
+// trips.
+constexpr Duration kStarvationDelay = std::chrono::milliseconds(500);
 // The rates of two machines' monotonic clocks may differ by one part in this many.
 constexpr int kClockDriftDivisor = 100;
 constexpr Duration kDriftMargin = kCatalogLeaseDuration / kClockDriftDivisor;
@@ -23,7 +26,7 @@ QuorumRound::QuorumRound(ReplicationContext& context, CatalogSync& sync, Goal go
       request_(std::move(request)),
       has_large_decision_(IsLargeDecision(request_.quorum_request().decision())),
       departing_nodes_(std::move(departing_nodes)),
-      retry_end_time_(context.core.now + kRetryPeriod) {
+      start_time_(context.core.now) {
   StartAttempt();
 }
 
@@ -43,6 +46,8 @@ QuorumRound::State QuorumRound::Poll() {
   if (quorum_.empty() &&
       request_.quorum_request().configuration().slot() != context_.storage_set.GetSlot()) {
     if (request_.quorum_request().has_ballot()) return State::kPreempted;
+    if (context_.core.now >= start_time_ + kStarvationDelay)
+      request_.mutable_quorum_request()->set_is_starved(true);
     StartAttempt();
   }
   const bool has_all_replies = broadcast_->Poll();
@@ -118,7 +123,7 @@ QuorumRound::State QuorumRound::PollProcessCheck() {
 }
 
 QuorumRound::State QuorumRound::RepeatAttempt() {
-  if (context_.core.now >= retry_end_time_) return State::kFailed;
+  if (context_.core.now >= start_time_ + kRetryPeriod) return State::kFailed;
   StartAttempt();
   return State::kPending;
 }

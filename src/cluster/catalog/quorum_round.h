@@ -73,7 +73,7 @@ class QuorumRound {
   wire::ReplicationMessage request_;
   bool has_large_decision_;
   std::set<NodeId> departing_nodes_;
-  Instant retry_end_time_;
+  Instant start_time_;
   Instant attempt_start_time_;
   std::unique_ptr<Broadcast> broadcast_;
   std::map<NodeId, Reply> replies_;

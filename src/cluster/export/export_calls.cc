@@ -13,8 +13,9 @@ constexpr size_t kMaxConcurrentPageCount = 4;
 constexpr int kMaxPageMarkerCount = 4096;
 
 constexpr std::string_view kRecordCursorPrefix = "records-";  // A response ID follows.
-constexpr std::string_view kRegistryCursor = "registry";
 constexpr std::string_view kMarkerCursorPrefix = "markers-";  // A bucket's index follows.
+// "START_TIME_MS.END_TIME_MS." and a response ID follow.
+constexpr std::string_view kIntervalCursorPrefix = "blobs-";
 
 std::optional<int> ParseMarkerCursor(std::string_view cursor) {
   if (!cursor.starts_with(kMarkerCursorPrefix)) return std::nullopt;
@@ -23,6 +24,20 @@ std::optional<int> ParseMarkerCursor(std::string_view cursor) {
       std::from_chars(cursor.begin() + kMarkerCursorPrefix.size(), cursor.end(), bucket).ptr;
   if (end != cursor.end() || bucket < 0 || bucket >= Catalog::kBucketCount) return std::nullopt;
   return bucket;
+}
+
+// Removes the part of `cursor` that FormatIntervalCursor wrote.
+std::optional<BlobInterval> TakeInterval(std::string_view& cursor) {
+  if (!cursor.starts_with(kIntervalCursorPrefix)) return std::nullopt;
+  BlobInterval interval;
+  const char* position = cursor.begin() + kIntervalCursorPrefix.size();
+  for (int64_t* time_ms : {&interval.start_time_ms, &interval.end_time_ms}) {
+    position = std::from_chars(position, cursor.end(), *time_ms).ptr;
+    if (position == cursor.end() || *position != '.') return std::nullopt;
+    ++position;
+  }
+  cursor = {position, cursor.end()};
+  return interval;
 }
 
 // IDs end with a hash in hexadecimal digits, so their first digits are uniformly distributed.
@@ -35,12 +50,21 @@ double EstimateCompletedShare(std::string_view response_id) {
 
 }  // namespace
 
+std::string FormatIntervalCursor(const BlobInterval& interval) {
+  return fmt::format("{}{}.{}.", kIntervalCursorPrefix, interval.start_time_ms,
+                     interval.end_time_ms);
+}
+
 void ExportCalls::Start(CallId call_id, const ExportCall& call) {
   const std::string& cursor = call.cursor;
   if (cursor == kRegistryCursor) return SendResult(call_id, BuildRegistryPage());
   if (const std::optional<int> bucket = ParseMarkerCursor(cursor))
     return SendResult(call_id, BuildMarkerPage(*bucket));
-  if (!cursor.empty() && !cursor.starts_with(kRecordCursorPrefix)) {
+  std::string_view after_response_id = cursor;
+  const std::optional<BlobInterval> interval = TakeInterval(after_response_id);
+  if (cursor.starts_with(kRecordCursorPrefix)) {
+    after_response_id.remove_prefix(kRecordCursorPrefix.size());
+  } else if (!cursor.empty() && !interval) {
     return SendResult(call_id, MakeError(ErrorCode::kInvalidArgument,
                                          "Parameter 'cursor' must be the next_cursor of a page."));
   }
@@ -49,10 +73,9 @@ void ExportCalls::Start(CallId call_id, const ExportCall& call) {
                       MakeError(ErrorCode::kUnavailable, "This node is already serving {} backups.",
                                 kMaxConcurrentPageCount));
   }
-  const std::string after_response_id =
-      cursor.empty() ? "" : cursor.substr(kRecordCursorPrefix.size());
   PendingPage& pending =
-      record_exports_.try_emplace(call_id, context_, after_response_id).first->second;
+      record_exports_.try_emplace(call_id, context_, std::string(after_response_id), interval)
+          .first->second;
   if (!cursor.empty()) return;
   for (const wire::CatalogEntry* entry : context_.catalog.ListAuditEntries(""))
     *pending.page.add_catalog_entries() = *entry;
@@ -69,8 +92,12 @@ void ExportCalls::Poll() {
       wire::ExportPage& page = entry->second.page;
       *page.mutable_records() = std::move(exported->records);
       const std::optional<std::string>& last_id = exported->last_response_id;
-      page.set_next_cursor(last_id ? std::string(kRecordCursorPrefix) + *last_id
-                                   : std::string(kRegistryCursor));
+      if (const std::optional<BlobInterval>& interval = entry->second.records.GetInterval()) {
+        if (last_id) page.set_next_cursor(FormatIntervalCursor(*interval) + *last_id);
+      } else {
+        page.set_next_cursor(last_id ? std::string(kRecordCursorPrefix) + *last_id
+                                     : std::string(kRegistryCursor));
+      }
       if (last_id) page.set_completed_share(EstimateCompletedShare(*last_id));
       SendResult(entry->first, std::move(page));
     } else {

@@ -7,6 +7,12 @@
 
 namespace seqsplit {
 
+// The cursor of the pages that have the registry and the markers.
+inline constexpr std::string_view kRegistryCursor = "registry";
+
+// Returns the cursor of a further series of pages, which has only the records of `interval`.
+std::string FormatIntervalCursor(const BlobInterval& interval);
+
 // Serves ExportCall. The pages have the records, then the whole registry, then the markers. In that
 // order, they include each record's owner and each marker that was written with a registry entry.
 // The first page also has the AUDIT entries from before the first scan, because a batch of the
@@ -21,8 +27,9 @@ class ExportCalls {
 
  private:
   struct PendingPage {
-    PendingPage(ReplicationContext& context, std::string after_response_id)
-        : records(context, std::move(after_response_id)) {}
+    PendingPage(ReplicationContext& context, std::string after_response_id,
+                std::optional<BlobInterval> interval)
+        : records(context, std::move(after_response_id), interval) {}
 
     RecordExport records;
     wire::ExportPage page;

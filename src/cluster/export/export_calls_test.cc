@@ -1,3 +1,5 @@
+#include "cluster/export/export_calls.h"
+
 #include <gmock/gmock.h>
 
 #include "cluster/replication/test_cluster.h"
@@ -106,6 +108,25 @@ TEST(ExportCallsTest, HasTheLongestCopyAndTheDecisionOfItsKey) {
   const wire::ExportPage page = ExportCluster(cluster, {0});
   ASSERT_EQ(CountTokens(page), (TokenCounts{{id, 5}}));
   EXPECT_TRUE(page.records(0).metadata().key_vote().is_decided());
+}
+
+TEST(ExportCallsTest, IntervalSelectsOnlyTheLibrarysRecordsOfItsTime) {
+  const auto is_selected = [](const std::string& principal, int64_t time_ms) {
+    wire::RecordMetadata record;
+    record.set_principal(principal);
+    record.set_created_cluster_time_ms(time_ms);
+    return BlobInterval{10, 20}.Contains(record);
+  };
+  EXPECT_TRUE(is_selected("vs_1/files", 10) && is_selected("key_1/files", 20));
+  EXPECT_FALSE(is_selected("vs_1/files", 9) || is_selected("vs_1/files", 21));
+  EXPECT_FALSE(is_selected("vs_1", 15) || is_selected("audit/files", 15));
+
+  TestCluster cluster(3);
+  for (int index = 0; index < 300; ++index) cluster.CreateClosedRecord(index % 3, 1);
+  const ClientEvent event = cluster.Call(0, ExportCall{FormatIntervalCursor({-1, INT64_MAX})});
+  const wire::ExportPage page = ReadPages(cluster, {1, 2}, event);
+  EXPECT_THAT(page.records(), IsEmpty());
+  EXPECT_THAT(page.catalog_entries(), IsEmpty());
 }
 
 TEST(ExportCallsTest, NamesAnAbsentAndAnEmptiedNode) {

@@ -1,5 +1,8 @@
 #include "cluster/export/record_export.h"
 
+#include "cluster/audit_keys.h"
+#include "cluster/library_keys.h"
+
 namespace seqsplit {
 namespace {
 
@@ -11,9 +14,17 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-RecordExport::RecordExport(ReplicationContext& context, std::string after_response_id)
+bool BlobInterval::Contains(const wire::RecordMetadata& record) const {
+  return IsBlobPrincipal(record.principal()) && record.principal() != kAuditPrincipal &&
+         record.created_cluster_time_ms() >= start_time_ms &&
+         record.created_cluster_time_ms() <= end_time_ms;
+}
+
+RecordExport::RecordExport(ReplicationContext& context, std::string after_response_id,
+                           std::optional<BlobInterval> interval)
     : context_(context),
       after_response_id_(std::move(after_response_id)),
+      interval_(interval),
       start_time_(context.core.now),
       page_{.last_response_id = after_response_id_},
       next_scan_time_(context.core.now),
@@ -27,6 +38,9 @@ std::optional<Result<ExportedRecords>> RecordExport::Poll() {
     scan_.reset();
     if (*range) {
       range_ = **std::move(range);
+      std::erase_if(range_.records, [&](const ScannedRecord& record) {
+        return interval_ && !interval_->Contains(record.metadata);
+      });
     } else if (now >= start_time_ + kMaxPageDuration && !IsPageDue()) {
       return std::unexpected(range->error());
     } else {

@@ -16,11 +16,23 @@ struct ExportedRecords {
   std::optional<std::string> last_response_id;  // As in ScannedRange.
 };
 
+// Selects the records of the library's blobs that were created in this range of cluster time.
+struct BlobInterval {
+  int64_t start_time_ms = 0;
+  int64_t end_time_ms = 0;
+
+  bool Contains(const wire::RecordMetadata& record) const;
+};
+
 // Collects one page of all principals' records, in the order of their IDs. Within its range, it has
 // every token that was committed before its start, unless the record is deleted or has expired.
 class RecordExport {
  public:
-  RecordExport(ReplicationContext& context, std::string after_response_id);
+  // With `interval`, the page has only its records.
+  RecordExport(ReplicationContext& context, std::string after_response_id,
+               std::optional<BlobInterval> interval);
+
+  const std::optional<BlobInterval>& GetInterval() const { return interval_; }
 
   // Returns nothing while it waits, and must not be called after its result. Fails with
   // kUnavailable, and only if it could not advance.
@@ -33,6 +45,7 @@ class RecordExport {
 
   ReplicationContext& context_;
   const std::string after_response_id_;
+  const std::optional<BlobInterval> interval_;
   const Instant start_time_;
   ExportedRecords page_;
   size_t byte_count_ = 0;

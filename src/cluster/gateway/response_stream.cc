@@ -87,6 +87,7 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
   };
   std::visit(Overloaded{[&](RecordOpened& opened) {
                           header_ = std::move(opened.header);
+                          is_restored_ = opened.is_restored;
                           status_.RecordHeader(*header_);
                           CheckAuthor();
                           if (opened.is_cancelled) return cancel_response(opened);
@@ -136,6 +137,17 @@ void ResponseStream::CheckAuthor() {
   if (!header_ || !header_->is_background()) return;
   if (!author_) author_ = ParseResponseAuthor(*header_);
   is_author_revoked_ = IsAuthorRevoked(context_.read_registry, *author_, context_.core.unix_ms);
+}
+
+// A rotation or a new membership continues a stopped response, but nothing undoes a purge or the
+// erasure of a credential. The final length of a restored record would truncate the longer copy of
+// a later merge.
+void ResponseStream::CancelIfAuthorErased() {
+  if (!is_author_revoked_ || is_restored_ || !supervisor_ || !records_.HasLease()) return;
+  if (supervisor_->GetTokens().IsFinished()) return;
+  if (context_.is_deleted(response_id_, author_->person_id) ||
+      IsCredentialErased(context_.read_registry, *author_, context_.core.unix_ms))
+    records_.CancelRecord(response_id_);
 }
 
 std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
@@ -313,6 +325,7 @@ bool ResponseStream::IsNeededWithoutClients() const {
 bool ResponseStream::EndIfUnused() {
   if (std::holds_alternative<Ended>(state_)) return true;
   if (!clients_.empty() || IsNeededWithoutClients()) return false;
+  CancelIfAuthorErased();
   // The client of a draining node is about to resume through another one.
   if (supervisor_) supervisor_->ReleaseJobs(/*keeps_owner=*/context_.GetSelf().is_draining);
   EndStream(StreamEnded{});

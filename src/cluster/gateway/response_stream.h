@@ -81,6 +81,7 @@ class ResponseStream {
   };
 
   void CheckAuthor();
+  void CancelIfAuthorErased();
   void AdvanceState();
   void AdvanceAdmission(Admitting& state);
   void StartLookupIfDue(Admitting& state);
@@ -105,6 +106,7 @@ class ResponseStream {
   SharedHeader header_;                   // Set while Streaming or Cancelled.
   std::optional<ResponseAuthor> author_;  // Of a background response.
   bool is_author_revoked_ = false;
+  bool is_restored_ = false;                  // As in RecordOpened.
   std::optional<int> committed_token_count_;  // Unset until the header is committed.
   std::map<CallId, Client> clients_;
   bool has_opened_client_ = false;

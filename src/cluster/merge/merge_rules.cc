@@ -115,6 +115,19 @@ RecordTimes ListRecordTimes(const Catalog& catalog) {
   return times;
 }
 
+std::pair<int64_t, int64_t> GetEntryOrder(const wire::CatalogEntry& entry) {
+  return {entry.version(), entry.uncapped_version()};
+}
+
+void ReviseEntry(const std::string& value, wire::CatalogEntry& entry) {
+  entry.set_value(value);
+  if (entry.uncapped_version() > 0) {
+    entry.set_uncapped_version(entry.uncapped_version() + 1);
+  } else {
+    entry.set_version(entry.version() + 1);
+  }
+}
+
 std::string FormatCopyDeletionPrefix(const std::string& file_id) {
   return fmt::format("{}copies/{}/", kObjectDeletionKeyPrefix, file_id);
 }

@@ -33,6 +33,12 @@ using RecordTimes = std::map<uint64_t, int64_t>;  // By cluster ID.
 
 RecordTimes ListRecordTimes(const Catalog& catalog);
 
+// Returns the order of the registry entries with one key, except tombstones.
+std::pair<int64_t, int64_t> GetEntryOrder(const wire::CatalogEntry& entry);
+
+// The result directly follows `entry`, so it stays an entry of the same cluster.
+void ReviseEntry(const std::string& value, wire::CatalogEntry& entry);
+
 // Followed by a person's ID, this is the registry key by which a restored cluster states that the
 // person has deleted every copy of `file_id` that they could. The value is its restore version.
 std::string FormatCopyDeletionPrefix(const std::string& file_id);

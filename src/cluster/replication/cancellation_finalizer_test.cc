@@ -50,6 +50,45 @@ TEST(CancellationTest, ConcurrentCancellationsThatFindDifferentLengthsAgree) {
             std::get<RecordRead>(cluster.WaitForEvent(second)).tokens.size());
 }
 
+// Starts a cancellation and a read on node 1, whose lookups succeed. No slot is decided while
+// `blocks_decisions` is set.
+class DelayedFinalLengthTest : public testing::Test {
+ protected:
+  DelayedFinalLengthTest() {
+    const std::string id = cluster_.CreateClosedRecord(0, 1);
+    cluster_.drops_message = [this](int, int, const wire::ReplicationMessage& message) {
+      return blocks_decisions_ && message.has_quorum_request();
+    };
+    call_ids_ = {cluster_.StartCall(1, CancelCall{id, "ann"})};
+    cluster_.RunFor(100ms);
+    call_ids_.push_back(cluster_.StartCall(1, ReadRecordCall{id, "ann"}));
+  }
+
+  TestCluster cluster_{3};
+  bool blocks_decisions_ = true;
+  std::vector<CallId> call_ids_;
+};
+
+TEST_F(DelayedFinalLengthTest, CallsWaitAsLongAsAnOrderedChange) {
+  cluster_.RunFor(12s);
+  blocks_decisions_ = false;
+  for (const CallId call_id : call_ids_) {
+    const ClientEvent event = cluster_.WaitForEvent(call_id);
+    ASSERT_EQ(GetErrorCode(event), std::nullopt);
+    EXPECT_EQ(std::get<RecordRead>(event).state, RecordState::kCancelled);
+  }
+}
+
+TEST_F(DelayedFinalLengthTest, CallsFailAfterTheOrderingTimeout) {
+  cluster_.RunFor(21s);
+  for (const CallId call_id : call_ids_) {
+    ASSERT_TRUE(cluster_.HasEvent(call_id));
+    const Error error = std::get<CallFailed>(cluster_.WaitForEvent(call_id)).error;
+    EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+    EXPECT_THAT(error.message, testing::HasSubstr("final length"));
+  }
+}
+
 // Node 4 is the gateway, and has not learned of the cancellation. Node 3 has just started.
 void AppendTokensInMinority(TestCluster& cluster, const std::string& id) {
   cluster.RunFor(1s);

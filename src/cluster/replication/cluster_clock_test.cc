@@ -209,6 +209,31 @@ void MergeCatalog(TestCluster& cluster, const std::vector<wire::CatalogEntry>& e
   cluster.RunFor(20s);
 }
 
+TEST(RetentionTest, DISABLED_JumpOfClusterTimeErasesNothingOnAClockThatIsBehind) {
+  constexpr int64_t kOffsetMs = 90 * 60'000;
+  for (const int wrong_clock_count : {0, 1, 3}) {
+    TestCluster cluster(3, 1h);
+    const std::string id = cluster.CreateClosedRecord(0, 3);
+    cluster.RunFor(5s);
+    for (int index = 0; index < wrong_clock_count; ++index)
+      cluster.GetNode(index).stopped_unix_ms = cluster.unix_ms - kOffsetMs;
+    cluster.RunFor(5s);
+    ASSERT_THAT(cluster.ListHolders(id), SizeIs(3));
+    // The store has the cluster time of a node that ran alone, or of a merged cluster.
+    cluster.Crash(2);
+    cluster.EditStoreState(2, [](wire::StoreState& state) {
+      state.set_cluster_time_ms(state.cluster_time_ms() + kOffsetMs);
+    });
+    cluster.Start(2);
+    cluster.RunFor(30s);
+    if (wrong_clock_count == 0) {
+      ASSERT_THAT(cluster.ListHolders(id), SizeIs(3));
+    }
+    EXPECT_THAT(cluster.ListHolders(id), SizeIs(3))
+        << "a copy expired early, with wrong_clock_count " << wrong_clock_count;
+  }
+}
+
 TEST(RetentionTest, WallClockJumpErasesNothingAfterARestoreAndAPeriodChange) {
   TestCluster cluster(3, 1h);
   RestartAsRestored(cluster, {0, 1, 2});

@@ -54,7 +54,7 @@ void CopyTransfer::HandleReply(const NodeId& sender, const wire::LookupReply& re
 std::optional<Result<wire::RecordCopy>> CopyTransfer::Poll() {
   if (IsComplete()) return std::move(copy_);
   const Instant now = context_.core.now;
-  if (queue_entry_ && !queue_entry_->IsActive()) {
+  if (IsQueued()) {
     progress_time_ = now;
     if (now < start_time_ + TransferQueue::kWaitTimeout) return std::nullopt;
     return MakeError(ErrorCode::kUnavailable,

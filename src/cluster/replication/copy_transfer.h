@@ -25,6 +25,10 @@ class CopyTransfer {
   // kUnavailable.
   std::optional<Result<wire::RecordCopy>> Poll();
 
+  bool IsQueued() const { return queue_entry_ && !queue_entry_->IsActive(); }
+  // True if a reachable holder has the next part.
+  bool HasReachableHolder() const { return SelectHolder().has_value(); }
+
  private:
   struct PendingRequest {
     NodeId holder;

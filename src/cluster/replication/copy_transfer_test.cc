@@ -66,6 +66,62 @@ TEST_F(CopyTransferTest, AnotherHolderContinuesWhenOneStopsReplying) {
   ExpectWholeRecord(cluster_.Call(0, ReadRecordCall{id_, "ann"}));
 }
 
+// Only node 1 replies to the lookup in time, and it sends no later part.
+class LateHoldersTest : public CopyTransferTest {
+ protected:
+  LateHoldersTest() {
+    cluster_.drops_message = [](int sender, int, const wire::ReplicationMessage& message) {
+      return sender == 1 && message.has_lookup_reply() && message.is_repair();
+    };
+    SetHoldersStalled(true);
+  }
+
+  void SetHoldersStalled(bool is_stalled) {
+    cluster_.GetNode(2).is_disk_stalled = cluster_.GetNode(3).is_disk_stalled = is_stalled;
+  }
+};
+
+TEST_F(LateHoldersTest, ReadContinuesWhenThePromptHolderIsLost) {
+  const CallId call_id = cluster_.StartCall(0, ReadRecordCall{id_, "ann"});
+  cluster_.RunFor(300ms);
+  cluster_.Crash(1);
+  cluster_.RunFor(300ms);
+  SetHoldersStalled(false);
+  ExpectWholeRecord(cluster_.WaitForEvent(call_id));
+}
+
+TEST_F(LateHoldersTest, ResumeContinuesWhenThePromptHolderIsLost) {
+  cluster_.GetReplication(0).OpenRecord(id_);
+  cluster_.RunFor(1200ms);
+  SetHoldersStalled(false);
+  cluster_.Crash(1);
+  cluster_.RunFor(1s);
+  ASSERT_FALSE(cluster_.FindLastEvent<RecordFailed>(0));
+  EXPECT_THAT(cluster_.FindLastEvent<RecordOpened>(0).value().tokens, SizeIs(kTokenCount));
+}
+
+TEST_F(LateHoldersTest, DeletionContinuesWhenThePromptHolderIsLost) {
+  const CallId call_id = cluster_.StartCall(0, DeleteCall{id_, "ann"});
+  cluster_.RunFor(300ms);
+  SetHoldersStalled(false);
+  cluster_.Crash(1);
+  EXPECT_EQ(GetErrorCode(cluster_.WaitForEvent(call_id)), std::nullopt);
+}
+
+TEST_F(LateHoldersTest, ReadContinuesWhenThePromptHolderIsReachableButSendsNoPart) {
+  const CallId call_id = cluster_.StartCall(0, ReadRecordCall{id_, "ann"});
+  cluster_.RunFor(300ms);
+  SetHoldersStalled(false);
+  ExpectWholeRecord(cluster_.WaitForEvent(call_id));
+}
+
+TEST_F(LateHoldersTest, ReadIsUnavailableWhenEveryHolderIsLost) {
+  const CallId call_id = cluster_.StartCall(0, ReadRecordCall{id_, "ann"});
+  cluster_.RunFor(300ms);
+  cluster_.Partition({0, 1, 1, 1});
+  EXPECT_EQ(GetErrorCode(cluster_.WaitForEvent(call_id)), ErrorCode::kUnavailable);
+}
+
 TEST_F(CopyTransferTest, ReadFailsIfNoHolderSendsTheRest) {
   cluster_.stalled_lanes = {Lane::kRepair};
   EXPECT_EQ(GetErrorCode(cluster_.Call(0, ReadRecordCall{id_, "ann"})), ErrorCode::kUnavailable);

@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kConversationKeyPrefix = "conversation/";
 constexpr std::string_view kGenerationKeyPrefix = "generation/";
 constexpr std::string_view kSuccessorPrefix = " successor/";
+constexpr std::string_view kNoSuccessorSuffix = " no_successor";
 constexpr size_t kHashDigitCount = 16;
 
 uint64_t HashText(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
@@ -110,6 +111,14 @@ MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker) {
 
 void AppendSuccessor(uint64_t conversation_hash, wire::CatalogEntry& marker) {
   *marker.mutable_value() += FormatKey(kSuccessorPrefix, "", conversation_hash);
+}
+
+void AppendNoSuccessorFlag(wire::CatalogEntry& marker) {
+  marker.mutable_value()->append(kNoSuccessorSuffix);
+}
+
+bool HasNoSuccessorFlag(const wire::CatalogEntry& marker) {
+  return marker.value().ends_with(kNoSuccessorSuffix);
 }
 
 std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry) {

@@ -87,6 +87,9 @@ MarkerOrigin ParseMarkerOrigin(const wire::CatalogEntry& marker);
 void AppendSuccessor(uint64_t conversation_hash, wire::CatalogEntry& marker);
 // Returns the key of the successor's marker, or nothing if `entry` is no marker of a replaced blob.
 std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry);
+// The marker of a deleted blob has this flag. One of release 0.3.0 has neither it nor a successor.
+void AppendNoSuccessorFlag(wire::CatalogEntry& marker);
+bool HasNoSuccessorFlag(const wire::CatalogEntry& marker);
 
 // Returns the value of a generation's volatile flag: the first two numbers of a MarkerOrigin, and
 // the versions of the markers for volatile generations that precede the flag.

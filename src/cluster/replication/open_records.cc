@@ -13,6 +13,12 @@ constexpr Duration kClosedSessionTimeout = std::chrono::seconds(3);
 constexpr std::chrono::milliseconds kRenewalDelay(1000);
 constexpr size_t kMaxClosedSessionCount = 256;
 
+bool IsRestoredRecord(const ReplicationContext& context, const wire::RecordMetadata& record) {
+  const wire::ClusterIdentity& identity = context.storage_set.GetConfiguration().identity();
+  return record.created_cluster_id() != identity.cluster_id() ||
+         record.created_epoch() != identity.epoch();
+}
+
 }  // namespace
 
 void OpenRecords::Create(SharedHeader header, std::vector<NodeId> compute_nodes) {
@@ -163,7 +169,8 @@ std::optional<Error> OpenRecords::PollRecord(const std::string& response_id, Ope
     record.has_reported_cancellation = session.IsCancelled();
     events_.emplace_back(RecordOpened{response_id, session.GetHeader(), session.CopyTokens(),
                                       session.GetState() == RecordState::kCancelled,
-                                      session.IsCancelledAsFailure()});
+                                      session.IsCancelledAsFailure(),
+                                      IsRestoredRecord(context_, writer->GetRecord().metadata())});
   }
   if (IsRenewalDue(writer->GetRecord().metadata(), record.open_time)) writer->StartRenewal();
   // The writer renews only the copies. The other stores' votes must not expire before those.

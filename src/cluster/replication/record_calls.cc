@@ -46,14 +46,22 @@ Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
     prepared.entries.MergeFrom(BuildRetentionLimits(context, *prepared.entries.rbegin()));
   }
   for (const std::string& principal : change.purged_principals) {
-    for (const std::string& key : {principal, GetBlobPrincipal(principal)})
-      *prepared.entries.Add() = catalog.BuildEntry(wire::CatalogEntry::PURGE, key, std::nullopt);
+    for (const std::string& key : {principal, GetBlobPrincipal(principal)}) {
+      wire::CatalogEntry& marker = *prepared.entries.Add() =
+          catalog.BuildEntry(wire::CatalogEntry::PURGE, key, std::nullopt);
+      if (change.is_expiry) marker.set_value(kExpiryPurgeValue);
+    }
   }
   for (const DeleteCall& deletion : change.conversation_deletions)
     prepared.entries.MergeFrom(BuildConversationMarkers(context, deletion));
   for (const std::string& tag : change.erased_context_tags)
     *prepared.entries.Add() = catalog.BuildErasureEntry(BuildTagErasure(tag), context.core.unix_ms);
   return prepared;
+}
+
+bool RequiresBlobCommit(const ClientCall& call) {
+  const auto* read = std::get_if<ReadRecordCall>(&call);
+  return read != nullptr ? read->requires_blob_commit : std::holds_alternative<StoreBlobCall>(call);
 }
 
 }  // namespace
@@ -112,9 +120,9 @@ void RecordCalls::Poll() {
 
 RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
   const bool is_queued = pending.queue_entry && !pending.queue_entry->IsActive();
-  // The queue, a listing and a transfer have their own timeouts, which run from their last
-  // progress.
-  if (services_.lease.IsHeld() && (is_queued || pending.listing || pending.page ||
+  const bool is_ordering = pending.session && pending.session->IsOrderingFinalLength();
+  // The queue, a Paxos slot, a listing and a transfer have their own timeouts.
+  if (services_.lease.IsHeld() && (is_queued || is_ordering || pending.listing || pending.page ||
                                    (pending.session && pending.session->IsTransferring()) ||
                                    (pending.lookup && pending.lookup->IsTransferring()))) {
     pending.start_time = context_.core.now;
@@ -135,7 +143,18 @@ RecordCalls::Outcome RecordCalls::PollCall(PendingCall& pending) {
     return MakeFailure(
         {ErrorCode::kUnavailable, "Earlier calls on this person's records are still running."});
   }
-  const bool writes_blob = std::holds_alternative<StoreBlobCall>(pending.call);
+  if (is_ordering) {
+    if (!pending.ordering_deadline)
+      pending.ordering_deadline = context_.core.now + kOrderingTimeout;
+    if (context_.core.now >= *pending.ordering_deadline) {
+      return MakeFailure(
+          {ErrorCode::kUnavailable,
+           fmt::format("The response is cancelled, but no majority has stored its final length in "
+                       "{} s. Concurrent changes can delay that.",
+                       kOrderingTimeout / std::chrono::seconds(1))});
+    }
+  }
+  const bool writes_blob = RequiresBlobCommit(pending.call);
   if (elapsed_time >= (writes_blob ? kBlobWriteTimeout : kCallTimeout)) {
     return MakeFailure(
         {ErrorCode::kUnavailable,
@@ -233,6 +252,9 @@ RecordCalls::Outcome RecordCalls::PollRead(PendingCall& pending, const std::stri
     return std::nullopt;
   }
   if (!session.GetWriter()->IsFullyCommitted()) return std::nullopt;
+  if (RequiresBlobCommit(pending.call) &&
+      !session.GetWriter()->IsSyncedOnMachines(context_.storage_set.GetBlobCommitMachineCount()))
+    return std::nullopt;
   RecordRead read{session.GetHeader(), session.CopyTokens(), session.GetState(),
                   session.IsCancelledAsFailure()};
   if (read.state == RecordState::kInProgress && read.header->is_background()) {

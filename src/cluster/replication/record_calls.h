@@ -28,6 +28,7 @@ class RecordCalls {
     Instant start_time;
     std::optional<TransferQueue::Entry> queue_entry;
     Instant queue_deadline;
+    std::optional<Instant> ordering_deadline;  // For the final length of a cancelled record.
     std::unique_ptr<RecordSession> session;
     std::optional<RecordLookup> lookup;
     std::optional<RecordListing> listing;

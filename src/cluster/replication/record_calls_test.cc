@@ -11,6 +11,27 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+TEST(RecordCallsTest, OpenedRecordIsRestoredIfAnEarlierClusterCreatedIt) {
+  TestCluster cluster(3);
+  const std::string id = cluster.CreateClosedRecord(0, 3);
+  const auto is_restored = [&] {
+    cluster.GetNode(1).events.clear();
+    cluster.GetReplication(1).OpenRecord(id);
+    cluster.RunFor(1s);
+    return cluster.FindLastEvent<RecordOpened>(1).value().is_restored;
+  };
+  EXPECT_FALSE(is_restored());
+  cluster.RestartOnly({});
+  for (int index = 0; index < 3; ++index) {
+    cluster.EditStoreState(index, [](wire::StoreState& state) {
+      state.mutable_voter()->mutable_configuration()->mutable_identity()->set_cluster_id(3);
+    });
+  }
+  cluster.RestartOnly({0, 1, 2});
+  cluster.RunFor(5s);
+  EXPECT_TRUE(is_restored());
+}
+
 TEST(RecordCallsTest, AnotherPrincipalsRecordIsNotFound) {
   TestCluster cluster(4);
   const std::string id = cluster.CreateRecord(0, 3);

@@ -179,8 +179,11 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
     // A replacement must not overwrite a person's deletion, or an earlier successor.
     if (!call.successor_conversation.empty() && context.catalog.IsDeleted(key)) return markers;
     *markers.Add() = BuildConversationMarker(context, call.principal, key, /*generation=*/nullptr);
-    if (!call.successor_conversation.empty())
+    if (!call.successor_conversation.empty()) {
       AppendSuccessor(HashConversation(call.successor_conversation), markers[0]);
+    } else if (IsBlobPrincipal(call.principal)) {
+      AppendNoSuccessorFlag(markers[0]);
+    }
     return markers;
   }
   const std::optional<RecordTimes> record_times = ListCompleteRecordTimes(context);

@@ -13,6 +13,8 @@ constexpr Duration kResumeQuorumTimeout = std::chrono::seconds(1);
 constexpr Duration kLookupTimeout = std::chrono::seconds(2);
 constexpr Duration kRestorationTimeout = std::chrono::seconds(3);
 constexpr Duration kRepairLookupTimeout = std::chrono::seconds(5);
+// A lookup is repeated after a failed transfer, once for each other holder of a record.
+constexpr int kMaxRetryCount = kReplicaCount - 1;
 // Every holder sends this much of its copy, on the control lane unless it is for a repair.
 constexpr uint32_t kFirstPartByteCount = 16 << 10;
 
@@ -79,9 +81,11 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
   const bool is_repair = purpose_ == RecordPurpose::kRepair;
   const bool has_all_replies = broadcast_->Poll();
   const Duration elapsed_time = broadcast_->GetElapsedTime();
-  if (!has_all_replies && elapsed_time < (is_repair ? kRepairLookupTimeout : kStragglerTimeout)) {
-    return std::nullopt;
-  }
+  const Duration straggler_timeout = is_repair         ? kRepairLookupTimeout
+                                     : transfer_error_ ? kLookupTimeout
+                                                       : kStragglerTimeout;
+  if (!has_all_replies && elapsed_time < straggler_timeout) return std::nullopt;
+  had_all_replies_ = has_all_replies;
   const wire::LookupReply* longest = FindLongestCopy();
   if (longest != nullptr) {
     if (purpose_ == RecordPurpose::kDeletion) {
@@ -103,6 +107,8 @@ std::optional<Result<FoundRecord>> RecordLookup::Poll() {
       return PollTransfer();
     }
   } else if (HasQuorum()) {
+    // An earlier reply had a copy, and kNotFound would be final for the client.
+    if (transfer_error_) return std::unexpected(*transfer_error_);
     return not_found();
   }
   if ((!has_all_replies || IsConfigurationStale()) && elapsed_time < kLookupTimeout)
@@ -204,9 +210,21 @@ void RecordLookup::StartTransfer(const wire::LookupReply& longest, int token_cou
                     /*is_queued=*/purpose_ == RecordPurpose::kRead);
 }
 
+// RecordRepair has its own retries.
+bool RecordLookup::CanRetryTransfer() const {
+  return purpose_ != RecordPurpose::kRepair && retry_count_ < kMaxRetryCount &&
+         !transfer_->IsQueued() && (!had_all_replies_ || !transfer_->HasReachableHolder());
+}
+
 std::optional<Result<FoundRecord>> RecordLookup::PollTransfer() {
   std::optional<Result<wire::RecordCopy>> copy = transfer_->Poll();
   if (!copy) return std::nullopt;
+  if (!*copy && CanRetryTransfer()) {
+    ++retry_count_;
+    transfer_error_ = copy->error();
+    SendRequest();
+    return std::nullopt;
+  }
   transfer_.reset();
   if (!*copy) return std::unexpected(copy->error());
   if (purpose_ == RecordPurpose::kDeletion) return FoundRecord{.longest_copy = **std::move(copy)};

@@ -36,7 +36,8 @@ struct FoundRecord {
 bool IsFinished(const wire::RecordCopy& copy);
 
 // Asks every storage node for the extent and the first part of its copy of a record, and then
-// transfers the rest of the longest one.
+// transfers the rest of the longest one. If that fails and other holders can exist, it asks every
+// node again, and then also waits for late replies.
 //
 // A commit is on two machines, so the replies of all but one node of the StorageSet include it.
 // No reply may have a later configuration, and a store that is not restored does not count. That
@@ -70,6 +71,8 @@ class RecordLookup {
   // Returns null if there is no copy or all have expired.
   const wire::LookupReply* FindLongestCopy() const;
   void StartTransfer(const wire::LookupReply& longest, int token_count);
+  // True if a new lookup can find a holder that the failed `transfer_` did not have.
+  bool CanRetryTransfer() const;
   std::optional<Result<FoundRecord>> PollTransfer();
   Result<FoundRecord> CollectCopies(wire::RecordCopy longest_copy) const;
 
@@ -82,6 +85,9 @@ class RecordLookup {
   // The replies from which the transfer's length was determined, and the length of the result.
   std::map<NodeId, wire::ReplicationMessage> replies_;
   int token_count_ = 0;
+  bool had_all_replies_ = false;  // When the transfer started.
+  int retry_count_ = 0;
+  std::optional<Error> transfer_error_;  // Of the latest failed transfer.
   // As of the request. A store that is restored later can have replied too early.
   bool is_cancelled_ = false;
   uint64_t retired_digest_ = 0;

@@ -35,6 +35,10 @@ class RecordSession {
   void AppendTokens(std::span<const wire::Token> tokens);
 
   bool IsTransferring() const { return lookup_ && lookup_->IsTransferring(); }
+  // True while the cancelled record is committed, and only the Paxos slot of its length is missing.
+  bool IsOrderingFinalLength() const {
+    return writer_ && awaits_final_length_ && writer_->IsFullyCommitted();
+  }
 
   // Returns null during a lookup or a key's resolution, while a cancellation has no final length,
   // and after a failure.

@@ -191,6 +191,8 @@ class TestCluster {
     return call_count_;
   }
 
+  bool HasEvent(CallId call_id) const { return call_events_.contains(call_id); }
+
   ClientEvent WaitForEvent(CallId call_id) {
     DeliverAll();
     for (int tick = 0; tick < 500 && !call_events_.contains(call_id); ++tick) RunFor(kTickInterval);
@@ -263,9 +265,10 @@ class TestCluster {
 
   int64_t unix_ms = 1'800'000'000'000;
   bool creates_temporary_records = false;
-  bool runs_earlier_release = false;  // The views state it from their next update.
-  std::string api_metadata;           // Of new records.
-  std::set<Lane> stalled_lanes;       // Their messages never arrive.
+  bool runs_earlier_release = false;        // The views state it from their next update.
+  std::string api_metadata;                 // Of new records.
+  std::set<std::pair<int, int>> cut_links;  // The lower index is first. Call UpdateViews.
+  std::set<Lane> stalled_lanes;             // Their messages never arrive.
   std::function<bool(int sender, int receiver, const wire::ReplicationMessage&)> drops_message =
       [](int, int, const auto&) { return false; };
   int64_t sent_byte_count = 0;
@@ -274,7 +277,8 @@ class TestCluster {
 
  private:
   bool IsConnected(int from, int to) const {
-    return nodes_[from].is_running && nodes_[to].is_running && sides_[from] == sides_[to];
+    return nodes_[from].is_running && nodes_[to].is_running && sides_[from] == sides_[to] &&
+           !cut_links.contains({std::min(from, to), std::max(from, to)});
   }
 
   // An unreadable store stays, as on a disk that cannot set it aside.

@@ -7,8 +7,10 @@
 #include <future>
 #include <set>
 
+#include "node/storage/registry_redaction.h"
 #include "node/storage/store_set_aside.h"
 #include "store/record_key_erasure.h"
+#include "store/registry_overwrite.h"
 
 namespace seqsplit {
 namespace {
@@ -29,16 +31,17 @@ SetAsideErasure::SetAsideErasure(std::filesystem::path data_directory,
       core_(core),
       thread_(std::bind_front(&SetAsideErasure::RunLoop, this)) {}
 
-Result<std::vector<bool>> SetAsideErasure::SelectErasedRecords(
-    std::vector<wire::RecordMetadata> records, const std::stop_token& stop_token) const {
+template <typename Item>
+Result<std::vector<bool>> SetAsideErasure::QueryCore(bool (NodeCore::*predicate)(const Item&) const,
+                                                     std::vector<Item> items,
+                                                     const std::stop_token& stop_token) const {
   std::packaged_task<Result<std::vector<bool>>()> task(
-      [&core = core_, records = std::move(records)]() -> Result<std::vector<bool>> {
+      [&core = core_, predicate, items = std::move(items)]() -> Result<std::vector<bool>> {
         // Until then, the empty store can lack the cluster's retention period and time.
         if (!core.HasLease()) return MakeError(ErrorCode::kUnavailable, "this node has no lease");
         std::vector<bool> flags;
-        flags.reserve(records.size());
-        for (const wire::RecordMetadata& record : records)
-          flags.push_back(core.IsErasedOrExpired(record));
+        flags.reserve(items.size());
+        for (const Item& item : items) flags.push_back((core.*predicate)(item));
         return flags;
       });
   std::future<Result<std::vector<bool>>> result = task.get_future();
@@ -49,6 +52,35 @@ Result<std::vector<bool>> SetAsideErasure::SelectErasedRecords(
   return result.get();
 }
 
+Status SetAsideErasure::RedactPurgedEntries(std::vector<wire::CatalogEntry>& entries,
+                                            const std::stop_token& stop_token) const {
+  std::vector<wire::CatalogEntry*> owned_entries;
+  std::vector<std::string> owner_ids;
+  for (wire::CatalogEntry& entry : entries) {
+    std::string owner_id = FindEntryOwner(entry);
+    if (owner_id.empty()) continue;
+    owned_entries.push_back(&entry);
+    owner_ids.push_back(std::move(owner_id));
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<bool> flags,
+                            QueryCore(&NodeCore::IsPurged, std::move(owner_ids), stop_token));
+  for (size_t index = 0; index < flags.size(); ++index) {
+    if (flags[index]) RedactEntry(*owned_entries[index]);
+  }
+  return {};
+}
+
+// The two steps read different tables, and either can be corrupt.
+Status SetAsideErasure::ApplyDeletions(const std::filesystem::path& directory,
+                                       const std::stop_token& stop_token) const {
+  const Status key_status = EraseRecordKeys(directory, [&](auto records) {
+    return QueryCore(&NodeCore::IsErasedOrExpired, std::move(records), stop_token);
+  });
+  const Status registry_status = OverwriteRegistryValues(
+      directory, [&](auto& entries) { return RedactPurgedEntries(entries, stop_token); });
+  return key_status ? registry_status : key_status;
+}
+
 void SetAsideErasure::RunLoop(const std::stop_token& stop_token) const {
   std::set<std::filesystem::path> reported_directories;
   std::mutex mutex;
@@ -57,9 +89,7 @@ void SetAsideErasure::RunLoop(const std::stop_token& stop_token) const {
     const Clock::time_point start_time = Clock::now();
     bool is_complete = true;
     for (const std::filesystem::path& directory : ListSetAsideStores(data_directory_)) {
-      const Status status = EraseRecordKeys(directory, [&](auto records) {
-        return SelectErasedRecords(std::move(records), stop_token);
-      });
+      const Status status = ApplyDeletions(directory, stop_token);
       if (status) continue;
       if (status.error().code == ErrorCode::kUnavailable) {
         is_complete = false;

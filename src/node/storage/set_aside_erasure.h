@@ -9,7 +9,8 @@
 namespace seqsplit {
 
 // Erases the records in a node's set-aside stores that the cluster has deleted or that have
-// expired, which a merge would omit too. It has a thread of its own, because the disk can hang.
+// expired, which a merge would omit too, and the names of purged matters and people. It has a
+// thread of its own, because the disk can hang.
 class SetAsideErasure {
  public:
   // `core` is used on the thread of `event_loop`. Both must outlive this object.
@@ -17,8 +18,15 @@ class SetAsideErasure {
                   const NodeCore& core);
 
  private:
-  Result<std::vector<bool>> SelectErasedRecords(std::vector<wire::RecordMetadata> records,
-                                                const std::stop_token& stop_token) const;
+  // Returns the result of `predicate`, a method of the core, for each of `items`.
+  template <typename Item>
+  Result<std::vector<bool>> QueryCore(bool (NodeCore::*predicate)(const Item&) const,
+                                      std::vector<Item> items,
+                                      const std::stop_token& stop_token) const;
+  Status RedactPurgedEntries(std::vector<wire::CatalogEntry>& entries,
+                             const std::stop_token& stop_token) const;
+  Status ApplyDeletions(const std::filesystem::path& directory,
+                        const std::stop_token& stop_token) const;
   void RunLoop(const std::stop_token& stop_token) const;
 
   const std::filesystem::path data_directory_;

@@ -48,6 +48,56 @@ the 64 missed slots, `extract` after OCR is installed, and the page's Copy, conf
 Second readers compared the tests that the second series had changed with their predecessors. The route walk's audit check, the German request, the trial's bulk deletion and the removal's gap were weaker, and are strict again. "1.975,50 €" checks an answer again.
 Of this series' changes, `number_instruction_test.cc` is weaker by design, because an ambiguous number now gets both of its values. The expected failure of a large setting is no longer strict, because it passes in most runs.
 
+## The fourth series
+
+Three testers tried 00dc368a for up to an hour, and found 30 bugs: 6 under load and faults, 17 in the operator's tools and 7 in the clients. The worst were a node that listed none of a matter's tables as complete, a merge that accepted an unrelated cluster,
+a revived matter that confirmed uploads and stored none, and a `sync` that never deleted with a person's second key. The lead developer reran 28 of the finds. In 27, the trigger failed and its control passed; that of the starved Wi-Fi node passed too.
+
+22 have a fix. Eight are open, each with an expected failure: changes beside a cut link, a background response with a wrong token, a matter's expiry after a fast clock, audited reads with all disks full, a merge of a very large registry,
+and three merges after copies, a sibling restore or a revoked account key. The first three had a fix, which was dropped or undone. Most of the testers' leads were real too, and nine of those are fixed.
+
+Five more testers tried the fixes, for 7 to 20 minutes each, and found 21 bugs, of which 14 were regressions. One would have erased a new matter, and one would have failed a correct response; both changes are gone. Seven were repaired.
+Five remain: `sync` keeps and names files in three more cases, "$500 DR ROE" is not confirmed, and a merge can empty the name of a purged person.
+
+A second reader compared the removed lines of all 45 test files that had lost any between 8a0513f2 and 00dc368a, and testers those of later changes:
+
+| Test | Difference |
+|---|---|
+| A returning majority exits | Its limit had grown from 12 to 30 s. It is 12 s again, and passed 10 of 10 runs under load |
+| A Greek word under noise | It had vanished. It is back, and passes |
+| The German request | A wait for the encoder in its set-up is 300 s instead of 30 s, like the other one in its file. That stays |
+| The expiry of an audit entry without a cluster time | One assertion required the bug, and is reversed. No test now shows that an entry of 0.3.0 expires with its segment |
+| The erasure of the steps of 0.3.0 | The expected failure required it at the deletion's reply, and would still fail. Its successor waits for it, and the delay is a known issue |
+
+## The checks of 5c47e6ef
+
+| Check | Result |
+|---|---|
+| An independent tester's record: 31 minutes, 108 faults, 37,841 calls | No confirmed data was lost. 2 of 1,590 records were wrong, both from injected faulty workers before their audit. The checker failed for 212 calls with a 503 or a timeout: 135 beside at least 22 simultaneous changes, 41 errors of its own, 22 from two bugs (a download at the loss of its holder, and a cancellation beside many changes), and 14 that are attributed to stalls at a load of up to 146 |
+| `scripts/faults`: 32 minutes, 64 faults, 4.5 million tokens | No violation |
+| 10,000 simulator seeds, and both sanitizers | They pass |
+| The scripts of earlier releases' bugs | 135 of 136. The other fails by design |
+| Two cores | All C++ tests pass, and the 48 Python files that the fourth series changed |
+
+## The fifth series
+
+Three testers tried 66cc0358 for an hour, and found 30 bugs: 9 under load and faults, 6 in the operator's tools and 15 in the clients. The lead developer reran all, and each trigger failed while its control passed.
+The worst were a paused replacement that erased a file's last version, a survivor that erases moved files, and search hits that lost their negation at a page break.
+15 are fixed, seven in part, and two were wrong advice, which is corrected. Six are open with expected failures; two of those, the moved files and a column change between tabs and borders, only got a warning.
+
+Five more testers tried the fixes for about 30 minutes each, and found 29 bugs, of which 20 were regressions, 16 of them in documents and search. Two fixes were reverted: the order of edits by epoch, and the move of a text box.
+The other regressions were repaired, mostly by narrowing a rule. Three are left, at least in part, because the old bugs were worse: page 1 of a very full one-page PDF is not confirmed, a hit can end inside a list after a page break, and 9 of 750 generated PDFs lose a `|` in a narrow justified column.
+
+| Changed test | Difference |
+|---|---|
+| `test_survivor_erases_no_replaced_file` | It runs the `sync` of 0.3.0. The expected failure had a file without a sync source, which is still erased, with a warning, and has no test |
+| The reads with all disks full | Stricter about counts and kills. The documented 3 s are not tested |
+| A read beside the deletion of another copy | Its deletion goes through the reader's node and is repeated after a 503. It still fails without the fix |
+| New tests of columns, labels and page 1 | They were weakened with the rules that were withdrawn |
+
+The 503 of a table's edit that is stored has no test in the repository. The unit test of a replaced file in an outage, and those of the audit log's reserve, were not seen failing.
+All 151 scripts of the bugs passed on 5e0d65db. The tests of `.ci/run` passed on 275f0234, and its clang-tidy was stopped to free the CPUs for the final commit. The last series was not timed.
+
 ## Failed runs
 
 | Run | What failed | Cause |
@@ -78,10 +128,52 @@ Of this series' changes, `number_instruction_test.cc` is weaker by design, becau
 | Three tests of the released library, twice | They ran a binary from before a rebase | They pass after a build |
 | A first test of an abandoned batch, twice | It passed without its fix | The final one fails without it |
 | clang-format, after the last repairs | One test file | It landed without the formatter |
+| 10,000 simulator seeds on 00dc368a | Seed 7775: a joined node was never restored | [An old bug](bugs/tied-markers-never-converged.md) |
+| `scripts/faults` for 32 minutes on 00dc368a | No verdict after 9 minutes of checking, and a gap of "nan" | [Bugs of the checker](bugs/fault-run-left-records-unchecked.md) |
+| Two runs of it for 4 minutes, at a load of over 100 | 503 for concurrent changes of matters, and one record that seemed lost | See the same entry |
+| The repaired checker for 32 minutes, on the nodes of 00dc368a | Two `leak` findings, 59 to 69 open files, and nothing else in 66 faults and 6.0 million tokens | The driver killed a node during the idle samples before the load. That cause is inferred from the counts. A copy of the driver waits for "faults may start", and a second reader found it as strict |
+| The scripts of two finds, in the lead developer's rerun, and two test files | Their set-up | Copies of the programs lacked `link_relay` |
+| The bugs' scripts on 5c47e6ef: 150 of 151 | One of three tables beside a file's deletion ended with 503, "Too few storage nodes are reachable" | Not found. The host's load was over 120, so a stalled node is the likely cause. The script then passed 10 of 10 runs on that commit and on 00dc368a |
+| `mypy` on the main branch, for a minute | A missing annotation | It landed without the linter |
+| Four new or changed tests before they landed | A wrong ID, a compared prediction, a new warning and a too sparse noise | Errors of the tests |
+| AddressSanitizer on 5c47e6ef, first | A report in the cluster's run | The checkout changed during the build, which mixed two layouts of one struct. It passed after 13 objects were rebuilt |
+| `.ci/run` on 66cc0358, and CI's own run | `test_log_has_the_entries_of_a_released_node_with_a_late_clock` | [A sleep that was too short](bugs/clock-offset-test-was-flaky.md) |
+| The first of those | `test_leases_survive_saturated_slow_links_and_busy_cpus`: `/health` took over 2 s | Other jobs could use the one CPU to which it pins every node; that cause is inferred. It passed 5 of 5 runs on the idle host, and in CI |
+| `.ci/run` on ca40649c, at a load of 40 to 100 | The same timeout, and nothing else | See [the experiment](#the-lease-tests-timeout) |
+| `test_core_has_no_io_clock_or_threads`, for 26 minutes | A Boost header in the core | It landed without that test |
+| Two new tests, 1 of 8 and 1 of 20 runs under load | An upload's conversion timed out, and a deletion beside 8 MiB got 503 | Starved CPUs. The first needs no conversion, and the second is smaller and repeats its deletion. Then 20 of 20 and 40 of 40 passed |
+| New tests and scripts before they landed | A missing converter, a program that was being linked, a paused node that SIGHUP resumed, and a list item that was short enough to join the next sentence | Errors of the tests |
+| clang-tidy on the changed files, three times | A string literal of two lines in a test's list | It landed before the linter had run |
 
-`.ci/run` passed on 23976f89, under load. All 151 scripts of the bugs passed on 0b8c7402.
+On 5c47e6ef's code, `scripts/run` answered its question in a fresh clone. The archive and the installed Debian package each answered one with the checkout hidden.
+`.ci/run` passed on 23976f89, under load. On 99e8131f its tests passed, and its clang-tidy was stopped for lack of CPUs. All 151 scripts of the bugs passed on 0b8c7402, and 134 of the 136 of earlier releases' bugs, with the same two exceptions.
+
+### The lease test's timeout
+
+`test_leases_survive_saturated_slow_links_and_busy_cpus` failed in two runs beside other jobs, because `/health` took over 2 s. It passed in CI on 66cc0358, and is unchanged.
+Each node has its own session, and Linux divides a CPU between sessions first. A copy of the test measured each request, with more busy loops on the nodes' CPU:
+
+| Busy loops | Requests | Slowest |
+|---|---|---|
+| 4 in the test's session, as in the test | 1,096 | 0.67 s, and 1.09 s after a lost SYN |
+| 40 or 80 in that session | 400 | 0.65 s |
+| 20 in sessions of their own | 102 | 0.68 s |
+| 40 in sessions of their own | 34 | 2.14 s |
+
+No node lost its lease in any of them. So other jobs on that CPU suffice for the timeout, but it is not shown that the two failed runs had so many.
 
 ## Cost
 
-With `random:tiny` on four nodes, in three alternating runs, the medians of 8a0513f2 and 89dd631f were 6.86 and 7.63 ms for a request of one token (ranges 6.22 to 7.20, and 6.64 to 7.87),
-32.8 and 32.6 ms for a prompt of 2,520 characters, and 70.6 and 64.9 ms for 1,000 tokens. Later fixes were not timed.
+Four nodes of `seqsplit up --threads 4` ran on an otherwise idle 32-CPU AMD EPYC virtual machine. One client sent requests to one node, 40 ms apart. 8a0513f2 and ff385f6e alternated for three runs each.
+A figure is the median of the runs' medians, with their range, in milliseconds. The fixes after ff385f6e were not timed.
+
+| Request | Model | Count in a run | 0.3.0 | 0.3.1 |
+|---|---|---|---|---|
+| One token after a short prompt | `random:tiny` | 100 | 6.6 (6.0 to 6.7) | 7.1 (6.8 to 7.9) |
+| One token after 2,521 tokens | `random:tiny` | 9 | 19.8 (19.2 to 21.3) | 23.6 (22.0 to 26.5) |
+| Each further token | `random:tiny` | 7 | 0.077 (0.060 to 0.079) | 0.070 (0.068 to 0.107) |
+| One token after a short prompt | 350M | 100 | 46.8 (43.3 to 48.3) | 46.1 (45.6 to 53.1) |
+| One token after 3,290 tokens | 350M | 9 | 1,148 (1,054 to 1,193) | 1,209 (1,084 to 1,332) |
+| Each further token | 350M | 7 | 10.0 (8.6 to 10.2) | 10.2 (8.2 to 11.3) |
+
+Only the first two rows have ranges that do not overlap, so a first token costs about 0.5 to 4 ms more. `sync` [deletes about five times more slowly](bugs/deletion-lost-a-simultaneous-update.md).

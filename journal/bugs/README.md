@@ -532,6 +532,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [An upload on the page replaced a stored file's encoding](page-upload-replaced-an-encoding.md)
 - [A short file of a later turn was never a source](short-later-file-was-no-source.md)
 - [Deletions and retention did not reach a set-aside store](deletions-missed-set-aside-stores.md)
+- [A set-aside store kept names, and the key of a record with a corrupt summary](set-aside-store-kept-names.md)
 - [A turn's deletion missed edited and unstored follow-ups, and called itself complete](edited-follow-ups-were-not-named.md)
 - [The steps of a private review outlasted the matter whose files they had read](private-steps-outlasted-their-matter.md)
 - [The credential names of a person whom 0.3.0 purged stayed in the stores](purged-credential-names-stayed.md)
@@ -600,8 +601,28 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A clock that was behind restored an expired account's program keys](late-clock-restored-program-keys.md)
 - [`merge` erased an input that was named like its temporary directories](merge-erased-its-input.md)
 - [A merge gave one account to two people](merge-gave-an-account-two-people.md)
+- [An account lacked the matters of its merged person](account-lacked-merged-matters.md)
+- [A merge accepted an unrelated cluster with the same directory](merge-accepted-an-unrelated-cluster.md)
+- [An archive lacked a file that was moved during the backup](archive-lacked-a-moved-file.md)
+- [An archive lacked a file that was moved twice during the backup](archive-lacked-a-file-that-moved-twice.md)
+- [A stalled backup continued under another backup's hold](stalled-backup-used-a-later-hold.md)
+- [A merge erased files that nobody had deleted](merge-erased-files-that-nobody-deleted.md)
+- [A merge revived a deleted matter, and undid a matter's settings](merge-revived-a-deleted-matter.md)
+- [A second merge dropped a program key](second-merge-dropped-a-program-key.md)
+- [Three merges that order two histories wrongly](merges-with-a-wrong-order.md)
 - [A session from a clock that was ahead outlasted its lifetime, or became valid again](refused-session-became-valid.md)
 - [A table's steps kept the whole text of a removed row](removed-row-kept-its-text.md)
+- [A row that was added again listed erased steps](added-row-listed-erased-steps.md)
+- [Concurrent syncs left two copies at one path](concurrent-syncs-left-two-copies.md)
+- [The update of a deleted file got a 404 that named a response](file-update-named-a-response.md)
+- [The steps that 0.3.0 stored outlasted their file or row](released-steps-outlasted-their-document.md)
+- [The repeat of a `file_search` request got 404 without its matter](search-repeat-needed-its-matter.md)
+- [`sync` deleted and replaced nothing with a later key or a program key](sync-needed-the-first-key.md)
+- [A review could never pass a step with a wrong token](review-stuck-on-a-wrong-step.md)
+- [A deleted table or checklist returned in a version that a backup held](deleted-object-returned-in-a-held-version.md)
+- [`directory set` and `doctor` did not test the further servers](directory-replicas-were-not-tested.md)
+- [A clock that was ahead postpones a matter's expiry](fast-clock-postponed-a-matters-expiry.md)
+- [`sync` deleted the files of a replaced subdirectory or an unplugged drive](sync-deleted-an-absent-subdirectory.md)
 - [`init --restore` enabled a revoked initial key](restore-enabled-a-revoked-initial-key.md)
 - [A restore unlinked the first admin's account](restore-unlinked-the-first-admin.md)
 - [`sync` failed with "no other sync source" beside another sync](sync-failed-on-a-replaced-replacement.md)
@@ -609,3 +630,64 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [An upload added its file 10 s after its person had lost access](upload-outlasted-lost-access.md)
 - [A large table lost its cells and verdicts, and its reads exceeded the memory bound](large-table-lost-its-results.md)
 - [Each connection to the directory leaked 8 KB](directory-connections-leaked-memory.md)
+- [Two markers of one millisecond kept every new store unrestored](tied-markers-never-converged.md)
+- [A long fault run left records unchecked, and its check took quadratic time](fault-run-left-records-unchecked.md)
+- [Edit removed, without asking, the verdicts that a colleague gave while its form was open](page-confirmed-removals-from-stale-data.md)
+- [Edit removed, without asking, a verdict from the moment of its save](edit-removed-a-simultaneous-verdict.md)
+- [`sync` deleted a file that was moved into a subdirectory which it could not list](sync-deleted-a-file-in-an-unlisted-directory.md)
+- [A table's edit or verdict got a plain 503, and was stored](table-edit-was-refused-and-stored.md)
+- [A file got 404 while another copy of it was deleted](read-failed-with-another-copy.md)
+- [`POST /v1/reviews` and `/v1/checklists` ignore an Idempotency-Key (open)](review-creation-ignores-its-key.md)
+- [A click in an open table erased a colleague's verdict that the page had not shown](click-erased-an-unseen-verdict.md)
+- [`sync` moved a deleted file's text to an unrelated empty file](sync-moved-text-to-an-empty-file.md)
+- [Two directories with one encoded path stopped every `sync`](sync-stopped-at-colliding-directories.md)
+- [`sync` created a matter at each run if its name had a control character](sync-created-a-matter-at-each-run.md)
+- [A file that was replaced after a backup was served again while three of six machines were off](replaced-file-returned-in-an-outage.md)
+- [After a rotation, an upload with an earlier Idempotency-Key was confirmed and not stored](keyed-upload-after-a-rotation.md)
+- [A review under a deleted review's ID cannot run (open)](review-with-a-reused-id-cannot-run.md)
+- [The page's hand-over to another node shared a private question with the matter](page-lost-a-cleared-sharing-choice.md)
+- [The page cached a private attachment for all members of a matter](page-cached-a-private-attachment-for-the-matter.md)
+- [A right-to-left PDF had reversed brackets and comparison signs](right-to-left-brackets-were-reversed.md)
+- [A right-to-left line with mostly Latin letters was read from the left](mixed-line-was-read-from-the-left.md)
+- [An RTF file's deleted insertion and the source of a move read as current](rtf-deleted-insertion-read-as-current.md)
+- [Search cut a sentence at a page break](search-cut-a-sentence-at-a-page-break.md)
+- [A PDF's table with one amount in each row lost its two columns](lone-amounts-lost-their-column.md)
+- [Justified prose in narrow columns was read as a table](justified-columns-were-read-as-a-table.md)
+- [The citation check confirmed "page 1" in a long file without page breaks](page-one-was-confirmed-without-page-breaks.md)
+- [A name with a hyphen at a line's end could not be found](hyphenated-name-was-not-found.md)
+- [A search passage ended inside a number](passage-ended-inside-a-number.md)
+- [`compare` missed a value's change of column between tabs and a table](column-change-across-table-formats.md)
+- [The citation check read a list's label as a magnitude](label-was-read-as-a-magnitude.md)
+- [A true quotation was not found in text with a ligature or a soft hyphen](quotation-with-a-ligature-was-not-found.md)
+- [A circled option was lost without a warning](circled-option-had-no-warning.md)
+- [A `duration` string had wrong units](duration-had-wrong-units.md)
+- [Enter in a private checklist's name stored its rules as a shared table](enter-in-a-checklist-name-stored-the-table.md)
+- [Changes through a Wi-Fi node never ended beside continuous changes through wired nodes](new-slots-starved-a-slow-node.md)
+- [The founder's side of a 3-3 partition could not list, read, create or rename a matter](matters-needed-all-their-files.md)
+- [Under the packaged service, copies revived a revoked initial key whose file was in /etc](service-could-not-write-the-revocation-marker.md)
+- [With all disks full, a reboot lost the audit entries of reads](full-disks-lose-audited-reads.md)
+- [Every merge gets 413 if its input's registry exceeds 48 MiB (open)](merge-of-a-large-registry-gets-413.md)
+- [A node with a delayed link omitted tables that were being edited](tables-vanished-on-a-delayed-node.md)
+- [A search called itself complete after four reads of replaced files](search-gave-up-on-replaced-files.md)
+- [`backup --verify` did not name a file that lacks a part](verification-missed-partial-files.md)
+- [A survivor erased an archived file that release 0.3.0 replaced](released-survivor-erases-a-replaced-file.md)
+- [`sync` skipped a file silently, and failed for `lost+found`](sync-name-collision-and-lost-and-found.md)
+- [The page dropped a checklist's column and an answer's table](page-dropped-a-column-and-a-table.md)
+- [While two storage nodes cannot connect, each of their changes takes 4 s (open)](cut-link-delayed-every-change.md)
+- [The quotation check of an answer by sections used memory outside the budget](quotation-check-was-not-counted.md)
+- [A clock that is far behind lets a jump of cluster time expire records early (open)](slow-clock-and-jump-of-cluster-time.md)
+- [A repeated update of a file confirmed a change that one machine had](repeated-update-confirmed-one-copy.md)
+- [The audit log hid the entries that release 0.3.0 wrote with a late clock](released-audit-entries-were-hidden.md)
+- [A background response with a wrong token never ends, and is recomputed for ever (open)](background-response-with-a-wrong-token-never-ends.md)
+- [A test of a late clock failed in about one run of ten](clock-offset-test-was-flaky.md)
+- [A read gave up when its one prompt holder was lost](read-gave-up-with-its-prompt-holder.md)
+- [A cancellation got 503 beside many changes](cancellation-timed-out-beside-changes.md)
+- [A background response of a purged author stayed `in_progress`](response-of-a-purged-author-stayed-in-progress.md)
+- [The repeat of an ended background request said `in_progress`](repeated-background-request-hid-its-end.md)
+- [A merge cuts a response that the restored cluster has read as `failed` (open)](merge-cuts-a-response-that-was-read-as-failed.md)
+- [The warning for an archive of 0.3.0 advised a merge that adds nothing](warning-advised-a-useless-merge.md)
+- [A merge after a start from copies reverts the edits since that start](merge-after-copies-reverted-edits.md)
+- [One lost result file blocks its table](lost-result-file-blocks-its-table.md)
+- [A survivor erases an archived file that was moved after the backup](survivor-erases-a-moved-file.md)
+- [A paused node finished a replacement after its successor was gone](paused-replacement-erased-the-last-version.md)
+- [A paused node runs the later steps of an abandoned request (open)](paused-node-ran-later-steps.md)

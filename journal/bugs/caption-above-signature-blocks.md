@@ -15,3 +15,5 @@
 "In re", "In the matter of" and a case, index or docket number now identify a caption too, together with a role such as "Debtor." Alone, a role also stands above the signature block of a security agreement.
 The first version needed no role, and its tester found that a case number in a letter then separated two addresses from their telephone numbers.
 Test: `test_caption_without_versus_precedes_both_signature_blocks`.
+
+**Failed attempt.** A role such as "Deceased." without a case number passed the expected failure and the other tests. But it separated "Acme LLC, Debtor." and "First Bank, Secured Party." from their signatures, and was undone.

@@ -12,8 +12,25 @@
 
 **Rejected.** A mark for every line break would change each quotation from a cell of prose, and each comparison with a PDF. Pairing lines of different counts is wrong if a label wraps, or the cell is centred.
 
-**Still open.** Lines of text beside lines of text are joined. If an edit turns one of two amounts into a word, `compare` lists the other as changed too.
+**Still open.** Lines of text beside lines of text are joined.
 
 **Cost.** A comparison with a text that 0.3.0 converted lists such rows as changed, until that file is uploaded again.
 
 **Test.** `test_amounts_in_the_lines_of_a_cell_stay_with_their_items`.
+
+## `compare` listed an unchanged amount
+
+**Cause.** A regression of that fix. After "$50" became "Included", the cell was no list, so one version had two rows and the other one, with another order of words.
+
+**Fix.** `JoinCellLineRows` joins edited rows by columns if the other version has one of the joined cells, and they have a column of numbers and no empty cell. Rows with equal words stay, so that a merge of rows is still a change.
+Each of 400 random Word and HTML rows with one amount replaced by words then had exactly that change.
+
+**Rejected.** A list of words that count as amounts would miss "At cost". Splitting beside any word would split "Security" above "Deposit" beside "$900" above "Refundable".
+
+**Cost.** The redline has such lines as one row, as the file has.
+
+**Tests.** `ComparisonTest.ReportsOnlyTheEditedAmountOfLinesThatOneVersionJoins` and `test_amount_that_becomes_a_word_is_the_only_change`.
+
+## Lines of text
+
+**Failed attempt.** Rows for any cells with equally many lines passed the expected failure. They also paired three items with the three lines of an address, and changed the order of words in an exported answer's table. Five other tests failed, and it was undone.

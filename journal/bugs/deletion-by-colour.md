@@ -20,3 +20,7 @@
 Any red word before a blue one cannot be treated so: "may **not** *sublet*" has the same bytes with two emphasised words. Test: `test_red_number_word_before_its_replacement_is_deleted`.
 
 A tester found that this deleted the count of "two five-year options". A number before one that a hyphen or a singular unit continues is now only warned about, in digits too, unless it follows "a" or "an", as no count does. Test: `test_red_count_before_a_colored_adjective_is_not_deleted`.
+
+## Any red word before another colour
+
+**Failed attempt.** Deleting each red lower-case word before one of another colour passed the expected failure. It also deleted the "twenty" of "twenty five" and the count of "two five-year options", which two tests forbid, and was undone.

@@ -8,7 +8,7 @@
 
 **Rejected.** Listing all later records: a program that deletes its oldest records would do quadratic work. An index by the first answer: it loses the follow-ups that have edited that answer. An index entry for each message: stores keep their index in memory.
 
-**Cost.** One or two more lists for each deletion.
+**Cost.** One or two more lists for each deletion, and up to 100 reads of records that 0.3.0 stored.
 
 **No fix is possible** for the other two cases.
 

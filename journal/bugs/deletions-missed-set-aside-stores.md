@@ -16,6 +16,6 @@
 
 **Cost.** A scan of the summaries, for at most 2% of the time unless it takes over 12 s. Nothing without a set-aside store.
 
-**Limits.** A record whose summary is unreadable keeps its key. The store's catalog, with the names of people and matters, is not encrypted and stays. A store without a key file is not changed.
+**Limits.** A store without a key file keeps its records. Names, and records without a summary, needed [another fix](set-aside-store-kept-names.md).
 
 **Test.** `tests/operations/test_set_aside_erasure.py`.

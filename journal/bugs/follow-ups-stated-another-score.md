@@ -7,7 +7,7 @@
 **Fix.** `calibrate` and a cluster's own calibration [score each of the three](../selection-score-conditions.md#follow-ups-translations-and-schemas). A request needs that score to reach the floor, and states the lower of it and the step's.
 
 **Cost.** These are read whole, or refused: a request with two of the conditions; one with a condition that is also drafting, a letter or a scenario, which is one of the office mix's 81 eligible requests; a translated request with the 350M or the 1B model;
-and all three with a table that 0.3.0's `calibrate` wrote, until it is scored again. A cluster that measured its own table repeats the last round after the upgrade, from its stored results; my first version left such a table without the scores for good. Scoring a step takes about twice as long.
+and all three with a table that 0.3.0's `calibrate` wrote, until it is scored again. A cluster that measured its own table repeats the last round after the upgrade, from its stored results; my first version left such a table without the scores for good. Scoring a step takes about twice as long, and a table has the new field `conditions`.
 
 **Tests.** `test_request_is_not_selected_without_a_score_for_its_conditions`, `test_selection_steps_are_scored_on_follow_ups_and_schemas`, `test_upgrade_adds_the_scores_of_conditions` and `TranslatedRequestNeedsItsOwnScore`.
 

@@ -10,6 +10,8 @@
 
 **What the tester of this fix found.** A later merge removed the original membership, and its copy stayed. A copy now names its original and follows its merged changes, until somebody changes the copy. It also ends if a source has purged or unlinked that person. And a person whose sessions an admin had just revoked did not count as having the account; they now do.
 
+**Cost.** A copied membership has a new field in the registry, which names its original.
+
 **Limit.** The other person's private conversations and files need their own key, and their program keys end.
 
 **Test.** `test_account_with_a_person_in_each_cluster_opens_the_matters_of_both`.

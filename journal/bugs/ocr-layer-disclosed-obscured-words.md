@@ -73,3 +73,49 @@ An underline was one too, which lost 209 of 5,262 words on pages with underlines
 
 **Failed attempt.** With the tests for mosaics and scribbles, a printed number was kept unless OCR confidently read another. The expected failure and all other tests passed.
 But of 108 numbers under a thin zigzag, 41 were then disclosed instead of 6, and of 36 edited ones on a fax, 5 instead of none. It was undone.
+
+## Short words and thin scribbles
+
+**Cause.** OCR confirmed a suspect word if it found two thirds of its letters. It finds that many under a thin scribble, and two of three in a neighbour.
+
+**Fix.** A patterned or scribbled word, and a word of up to three letters that does not look like print, need all their letters.
+
+Synthetic pages in three fonts have 360 Latin names under a zigzag, loops, a mosaic, noise or a half blur; 240 have two or three letters. Other pages have 4,212 legible words: clean, JPEG, fax, 100 dpi, dark, dotted and underlined. Each row is one run.
+
+| Rule | Disclosed | Legible words lost |
+|---|---|---|
+| Before | 29 | 7 |
+| All letters of a patterned word | 19 | 8 |
+| That, and scribbles across two letters or 80% of a word | 18 | Not run on all pages |
+| That first rule, and only narrow crops for short words | 10 | 19 |
+| **That first rule, and all letters of short words** | 8 | 8 |
+| All three | 7 | 19 |
+| Another seed: before; **after** | 23; 2 | 2; 3 |
+
+**Failed attempts.** Without wide crops, Tesseract does not read short words of a dark scan. The looser test for scribbles gained one word. A first regression test with sparse noise over "Ann" failed with the fix too, and a scribble replaced it.
+
+**Still open.** The remaining words, and scribbles in Arabic and Indic scripts, which this does not touch.
+
+**Test.** `test_scribbled_word_that_ocr_reads_only_in_part_is_omitted`.
+
+## Retyped words of two letters
+
+**Failed attempt.** Comparing readings of two letters lost no further legible word of 4,212, but "Al" still stayed under a retyped "Ed". It was undone.
+
+## Retyped words of other scripts
+
+**Cause.** Readings were compared by their ASCII letters, even with a further OCR language installed.
+
+**Fix.** A word of the Russian, Greek or Hebrew alphabet is `[illegible]` if two crops confidently agree on a word of the same alphabet in which over half of its letters differ. With English as the only language, nothing changes.
+
+**Results.** With Debian's `rus`, `ell` and `heb` data, on synthetic pages in four fonts: clean, JPEG, fax, and with an offset layer. Of 105 retyped words in those languages, 54 are omitted, and none was before. None of 2,940 legible words was lost, half of them Ukrainian, Kazakh and Serbian.
+
+**Failed attempt.** Comparing every Cyrillic word lost 9 of 2,940 legible words, 8 of them Kazakh: the Russian model confidently replaces letters that it lacks.
+
+**Not built.** An English reading cannot contradict such a word, since "сорок" has the shape of "copok".
+
+**Still open.** Any script without its language, other alphabets, and readings that are uncertain or similar.
+
+**Cost.** With a further language, each such word is recognized, as Latin ones are.
+
+**Tests.** `PdfOcrLayerTest`, with a mock recognizer. No test in the suite runs a further language.

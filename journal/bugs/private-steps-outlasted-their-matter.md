@@ -10,6 +10,6 @@
 
 **Cost.** Each deletion of a matter scans the summaries of the people who have private reviews.
 
-**Limit.** Steps that 0.3.0 stored have no such hash, and stay until they expire or their review is deleted.
+**Limit.** Steps that 0.3.0 stored have no such hash, so [a search](released-steps-outlasted-their-document.md) erases them.
 
 **Test.** `test_deletion_of_a_matter_erases_the_steps_of_a_private_review`.

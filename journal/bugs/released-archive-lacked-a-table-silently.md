@@ -9,6 +9,6 @@ The first version looked only at the release of the backup command. The tester o
 
 **Still open.** The data is not in the archive, so no program can restore it. The new version's parts can be there, but only its manifest has their order, its name, its revision and the keys that open it. A table built from guessed parts could give a private one to a later key.
 
-**Cost.** `--verify` keeps an index of the library's records in memory, as a restore does. A file that was deleted during such a backup gets the warning too.
+**Cost.** An archive has one new field. `--verify` keeps an index of the library's records in memory, as a restore does. A file that was deleted during such a backup gets the warning too.
 
 **Tests.** `test_archive_names_the_tables_that_edits_erased_from_it`, and the expected failure `test_archive_has_a_table_that_was_edited_during_it`.

@@ -12,6 +12,8 @@
 
 **What the tester of this fix found.** A merge can add the marker of a row that this cluster has kept. Its later steps then had no tag, and outlasted its removal. They now have the tag with this cluster's restore version, which a removal marks too.
 
-**Limit.** A row that 0.3.0 added has no tag, and neither has one in a table that a node of 0.3.0 has edited or run.
+**Cost.** A table's definition and its steps' records have a tag for each attached document. Each removal adds markers to the registry, and a run checks them before each attempt.
+
+**Limit.** A row that 0.3.0 added has no tag, and neither has one in a table that a node of 0.3.0 has edited or run. [A search](released-steps-outlasted-their-document.md) erases their steps.
 
 **Tests.** `tests/reviews/test_removed_rows.py`.

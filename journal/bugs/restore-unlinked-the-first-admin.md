@@ -6,4 +6,6 @@
 
 **Fix.** If the first admin has an account, the key belongs to a new person.
 
+**Cost.** That key then does not open the first admin's records, as it did in 0.3.0. Their sign-in does.
+
 **Test.** `test_restore_keeps_the_account_of_the_first_admin`.

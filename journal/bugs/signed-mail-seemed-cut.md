@@ -11,3 +11,5 @@
 **Cost.** An unnumbered heading looks like a name, so a cut below it has no warning. A complete mail of one unpunctuated line still has it: its bytes equal those of a cut one.
 
 **Test.** `test_mail_that_ends_inside_a_sentence_has_a_warning`.
+
+**Failed attempt.** No warning for a mail of one short line passed the expected failure. The cut mail "The fee is $500" then had none either, so it was undone.

@@ -8,6 +8,8 @@
 
 **Rejected.** A limit on the bytes of open requests: a scan's OCR would hold it for minutes.
 
+**Cost.** Large bodies are sent in turn on fast links too. That was not timed.
+
 **Limit.** One file must still arrive within 60 s.
 
 **Test.** `test_large_files_do_not_share_the_link`.

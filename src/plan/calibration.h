@@ -72,7 +72,7 @@ struct RankingIdentity {
   std::string draft_model_hash;
 };
 
-// Answering from selected passages of a document.
+// Answering from selected passages of a document, or from its digest.
 struct SelectionStep {
   std::string name;
   double share = 0;            // See CountKeptTokens.
@@ -91,6 +91,8 @@ struct SelectionStep {
   // By the name of a RequestCondition, the same measure on requests under that condition. It is of
   // 7-bit passages if the step has a seven_bit_score.
   std::map<std::string, double> condition_scores;
+  // It serves only requests about a whole document, and the other steps only those about passages.
+  bool is_digest = false;
 };
 
 struct CalibrationTable {

@@ -20,30 +20,17 @@ bool FitsShape(const LinearProbe& probe, size_t head_count, int feature_count,
 }
 
 nlohmann::ordered_json EncodeLinearProbe(const LinearProbe& probe) {
-  nlohmann::ordered_json heads = nlohmann::ordered_json::array();
-  for (const ProbeHead& head : probe.heads) {
-    heads.push_back({{"bias", head.bias},
-                     {"weight_scale", head.weight_scale},
-                     {"weights", EncodeHex(ViewAsBytes(std::span(head.weights)))}});
+  nlohmann::ordered_json json = {{"layer_count", probe.layer_count},
+                                 {"threshold", probe.threshold},
+                                 {"true_positive_rate", probe.true_positive_rate},
+                                 {"false_positive_rate", probe.false_positive_rate},
+                                 {"heads", nlohmann::ordered_json::array()}};
+  // Release 0.3 uses a probe only if "heads" has exactly the heads that it knows.
+  for (size_t index = 0; index < probe.heads.size(); ++index) {
+    json[index < kRequestHeadCount ? "heads" : "whole_document_heads"].push_back(
+        EncodeProbeHead(probe.heads[index]));
   }
-  return {{"layer_count", probe.layer_count},
-          {"threshold", probe.threshold},
-          {"true_positive_rate", probe.true_positive_rate},
-          {"false_positive_rate", probe.false_positive_rate},
-          {"heads", heads}};
-}
-
-ProbeHead DecodeHead(const JsonFields& fields) {
-  ProbeHead head{.weight_scale = fields.Get<double>("weight_scale"),
-                 .bias = fields.Get<double>("bias")};
-  const std::optional<std::string> bytes = DecodeHex(fields.Get<std::string>("weights"));
-  if (!bytes || bytes->size() % sizeof(int16_t) != 0) {
-    fields.Reject("weights", "must be little-endian 16-bit integers in hexadecimal");
-    return head;
-  }
-  head.weights.resize(bytes->size() / sizeof(int16_t));
-  std::ranges::copy(*bytes, reinterpret_cast<char*>(head.weights.data()));
-  return head;
+  return json;
 }
 
 LinearProbe DecodeLinearProbe(const JsonFields& fields) {
@@ -51,7 +38,12 @@ LinearProbe DecodeLinearProbe(const JsonFields& fields) {
                     .threshold = fields.Get<double>("threshold"),
                     .true_positive_rate = fields.Get<double>("true_positive_rate"),
                     .false_positive_rate = fields.Get<double>("false_positive_rate")};
-  for (const JsonFields& head : fields.GetObjects("heads")) probe.heads.push_back(DecodeHead(head));
+  for (const JsonFields& head : fields.GetObjects("heads"))
+    probe.heads.push_back(DecodeProbeHead(head));
+  if (fields.Contains("whole_document_heads")) {
+    for (const JsonFields& head : fields.GetObjects("whole_document_heads"))
+      probe.heads.push_back(DecodeProbeHead(head));
+  }
   return probe;
 }
 
@@ -65,7 +57,10 @@ double ProbeHead::ComputeLogit(std::span<const float> features) const {
 }
 
 bool RoutingProbe::IsUsable(const ModelShape& shape) const {
-  return FitsShape(request_probe, kRequestHeadCount, CountRequestFeatures(shape), shape) &&
+  const size_t head_count = request_probe.heads.size() > kRequestHeadCount
+                                ? kRequestHeadCount + kWholeDocumentHeadCount
+                                : kRequestHeadCount;
+  return FitsShape(request_probe, head_count, CountRequestFeatures(shape), shape) &&
          FitsShape(line_probe, kLineHeadCount, CountLineFeatures(shape), shape);
 }
 
@@ -87,6 +82,25 @@ RoutingProbe BuildTimingRoutingProbe(const ModelShape& shape) {
   probe.line_probe.heads.assign(kLineHeadCount, build_negative_head(CountLineFeatures(shape)));
   probe.line_probe.heads[kDocumentHead].bias = 1;
   return probe;
+}
+
+nlohmann::ordered_json EncodeProbeHead(const ProbeHead& head) {
+  return {{"bias", head.bias},
+          {"weight_scale", head.weight_scale},
+          {"weights", EncodeHex(ViewAsBytes(std::span(head.weights)))}};
+}
+
+ProbeHead DecodeProbeHead(const JsonFields& fields) {
+  ProbeHead head{.weight_scale = fields.Get<double>("weight_scale"),
+                 .bias = fields.Get<double>("bias")};
+  const std::optional<std::string> bytes = DecodeHex(fields.Get<std::string>("weights"));
+  if (!bytes || bytes->size() % sizeof(int16_t) != 0) {
+    fields.Reject("weights", "must be little-endian 16-bit integers in hexadecimal");
+    return head;
+  }
+  head.weights.resize(bytes->size() / sizeof(int16_t));
+  std::ranges::copy(*bytes, reinterpret_cast<char*>(head.weights.data()));
+  return head;
 }
 
 nlohmann::ordered_json EncodeRoutingProbe(const RoutingProbe& probe) {

@@ -56,6 +56,10 @@ RoutingProbe BuildEmptyRoutingProbe(const ModelShape& shape);
 // only lines of a document, and is uncertain about every request.
 RoutingProbe BuildTimingRoutingProbe(const ModelShape& shape);
 
+nlohmann::ordered_json EncodeProbeHead(const ProbeHead& head);
+// Records any error in `fields`.
+ProbeHead DecodeProbeHead(const JsonFields& fields);
+
 nlohmann::ordered_json EncodeRoutingProbe(const RoutingProbe& probe);
 // Records any error in `fields`. Returns null for another kProbeFeatureVersion.
 std::shared_ptr<const RoutingProbe> DecodeRoutingProbe(const JsonFields& fields);

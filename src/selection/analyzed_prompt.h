@@ -41,6 +41,10 @@ struct AnalyzedPrompt {
   // These two are empty if no turn was searched. If the prompt is kSelectable, its last turn was.
   std::vector<PromptSentence> sentences;
   std::vector<TurnSearch> searches;
+
+  // Returns the search whose kind, conditions and ranking a step must have been scored with. The
+  // prompt is kSelectable.
+  const TurnSearch& GetLastSearch() const { return searches.back(); }
 };
 
 }  // namespace seqsplit

@@ -42,24 +42,6 @@ int CountRequiredTokens(const AnalyzedPrompt& prompt) {
   return token_count;
 }
 
-// Each condition was scored alone, on questions. `conditions` is not empty.
-Result<double> GetConditionScore(const SelectionStep& step, double selection_floor,
-                                 RequestKind kind, std::span<const RequestCondition> conditions) {
-  const std::string name(GetConditionName(conditions.front()));
-  if (conditions.size() > 1 || kind != RequestKind::kQuestion) {
-    return MakeError(
-        ErrorCode::kUnsupported, "no selection step was scored on {} {} requests", name,
-        conditions.size() > 1 ? GetConditionName(conditions[1]) : GetScoredTaskName(kind));
-  }
-  const auto score = step.condition_scores.find(name);
-  if (score == step.condition_scores.end() || score->second < selection_floor) {
-    return MakeError(ErrorCode::kUnsupported,
-                     "{} has no score for {} requests that reaches the selection floor", step.name,
-                     name);
-  }
-  return score->second;
-}
-
 }  // namespace
 
 std::string_view DescribeSelectability(Selectability selectability) {
@@ -74,6 +56,9 @@ std::string_view DescribeSelectability(Selectability selectability) {
       return "the document or the question is not English prose";
     case Selectability::kWholeDocumentRequest:
       return "the request is about the whole document";
+    case Selectability::kNeedsEveryWord:
+      return "the request needs every word, as a translation, proofreading, comparison or count "
+             "does";
     case Selectability::kUncertainQuestion:
       return "text besides the question, such as the system message, can ask for more";
     case Selectability::kUncertainScope:
@@ -98,6 +83,11 @@ std::string_view DescribeSelectability(Selectability selectability) {
 
 Selectability PromptAnalysis::GetSelectability() const { return prompt_->selectability; }
 
+bool PromptAnalysis::IsDigestSelected() const {
+  return GetSelectability() == Selectability::kSelectable &&
+         NeedsDigest(prompt_->GetLastSearch().kind);
+}
+
 const std::vector<TokenId>& PromptAnalysis::GetGapTokens() const { return prompt_->gap_tokens; }
 
 TokenInsertion PromptAnalysis::GetExcerptNote() const {
@@ -106,39 +96,6 @@ TokenInsertion PromptAnalysis::GetExcerptNote() const {
   const int position = prompt_->searches.front().passage_position;
   return position < prompt_->token_count ? TokenInsertion{position, prompt_->note_tokens}
                                          : TokenInsertion();
-}
-
-Result<double> PromptAnalysis::CheckStepScore(const SelectionStep& step, double selection_floor,
-                                              bool has_schema) const {
-  constexpr ErrorCode kCode = ErrorCode::kUnsupported;
-  if (GetSelectability() != Selectability::kSelectable)
-    return MakeError(kCode, "{}", DescribeSelectability(GetSelectability()));
-  int document_token_count = 0;
-  for (const PromptSentence& sentence : prompt_->sentences)
-    document_token_count += sentence.passage.range.GetLength();
-  if (document_token_count > GetDocumentTokenLimit(step)) {
-    return MakeError(kCode, "the documents have {} tokens, and the score of {} covers at most {}",
-                     document_token_count, step.name, GetDocumentTokenLimit(step));
-  }
-  const TurnSearch& search = prompt_->searches.back();
-  if (!IsScoredWithRanking(step, search.ranking_identity)) {
-    return MakeError(kCode,
-                     "{} was not scored with this node's sentence encoder and {} draft model",
-                     step.name, search.ranking_identity.uses_draft_model ? "its" : "no");
-  }
-  std::vector<RequestCondition> conditions = search.conditions;
-  if (has_schema) conditions.push_back(RequestCondition::kSchema);
-  // A borrowed step has no measurement that a condition could void.
-  if (step.ranking && !conditions.empty())
-    return GetConditionScore(step, selection_floor, search.kind, conditions);
-  if (search.kind == RequestKind::kQuestion) return 1;
-  const std::string_view task_name = GetScoredTaskName(search.kind);
-  const auto task = std::ranges::find(step.tasks, task_name, &TaskScore::task);
-  if (task == step.tasks.end() || ComputeKeptScore(*task) < selection_floor) {
-    return MakeError(kCode, "{} has no {} score that reaches the selection floor", step.name,
-                     task_name);
-  }
-  return 1;
 }
 
 int PromptAnalysis::ComputeTokenBudget(const SelectionStep& step) const {
@@ -214,7 +171,8 @@ std::vector<TokenRange> PromptAnalysis::RepeatBestPassages() const {
 std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   std::vector<SourcePassage> sources;
   if (prompt_->searches.empty() || GetSelectability() == Selectability::kNoQuestion ||
-      GetSelectability() == Selectability::kWholeDocumentRequest) {
+      GetSelectability() == Selectability::kWholeDocumentRequest ||
+      GetSelectability() == Selectability::kNeedsEveryWord) {
     return sources;
   }
   std::vector<double> relevances = prompt_->searches.back().ranking.relevances;

@@ -17,7 +17,9 @@ enum class Selectability {
   kNoDocument,            // No user message is long enough to hold a document.
   kNoQuestion,            // No question was found after, before or beside the documents.
   kUnfamiliarText,        // A document or the question is not English prose.
-  kWholeDocumentRequest,  // A summary, table, complete list, comparison or review.
+  kWholeDocumentRequest,  // A summary, table, complete list or review, for which no digest is
+                          // built.
+  kNeedsEveryWord,        // See RequestKind::kEveryWord.
   kUncertainQuestion,     // The prompt has sources and repeated passages.
   kUncertainScope,        // The question may be about the whole document. The prompt has both too.
   kNoProbe,               // Nothing classifies the request. The prompt has both too.
@@ -50,6 +52,8 @@ class PromptAnalysis {
       : prompt_(std::move(prompt)) {}
 
   Selectability GetSelectability() const;
+  // Returns true if the prompt is kSelectable, and SelectRanges gives a digest instead of passages.
+  bool IsDigestSelected() const;
   const std::vector<TokenId>& GetGapTokens() const;
 
   // Returns the text that tells the model that it reads excerpts, for a result of SelectRanges.

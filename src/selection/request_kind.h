@@ -6,17 +6,41 @@
 
 namespace seqsplit {
 
-// What a request about passages asks for. Selection steps are scored and sized for each kind.
+// What a request asks for. Selection steps are scored and sized for each kind.
 enum class RequestKind : uint8_t {
+  // These are answered from passages.
   kQuestion,
   kScenario,  // It states facts and asks for their consequences, which several clauses decide.
   kDrafting,
   kLetter,
+  // These are answered from a digest.
+  kSummary,  // Also a memo or a letter about the whole document.
+  kRiskReview,
+  kChronology,
+  kExtraction,          // A table of key terms or of amounts.
+  kChecklistReview,     // It asks which clauses are present, absent or acceptable.
+  kExhaustiveQuestion,  // A question whose answers can be anywhere.
+  // A translation, proofreading, rewriting, comparison or count. It is never selected.
+  kEveryWord,
 };
+
+constexpr bool NeedsDigest(RequestKind kind) {
+  return RequestKind::kSummary <= kind && kind < RequestKind::kEveryWord;
+}
 
 // Returns the TaskScore::task of `kind`. It is empty for kQuestion, which has several tasks.
 constexpr std::string_view GetScoredTaskName(RequestKind kind) {
-  constexpr std::string_view kNames[] = {"", "scenario", "drafting", "letter"};
+  constexpr std::string_view kNames[] = {"",
+                                         "scenario",
+                                         "drafting",
+                                         "letter",
+                                         "summary",
+                                         "risk review",
+                                         "chronology",
+                                         "extraction",
+                                         "checklist review",
+                                         "exhaustive question",
+                                         "every word"};
   return kNames[static_cast<size_t>(kind)];
 }
 

@@ -22,7 +22,8 @@ constexpr size_t kInstructionOverlapByteCount = 100;
 constexpr size_t kMaxInstructionByteCount = 8 * kInstructionChunkByteCount;
 
 // The probe can miss the second task of "Who is the tenant? Translate it into Arabic."
-bool HasWholeDocumentSentence(std::string_view request, const RoutingOptions& routing) {
+std::vector<RequestClass> ClassifyWholeDocumentSentences(std::string_view request,
+                                                         const RoutingOptions& routing) {
   // Unlike a search, this also splits before a lower-case letter.
   static const TextPattern kSeparator(R"((?<=[a-z]{3}[.!]|\d\.|\?)\s+)");
   // The probes take this for a request about the whole document, which it is only if it is alone.
@@ -35,17 +36,24 @@ bool HasWholeDocumentSentence(std::string_view request, const RoutingOptions& ro
         sentences.emplace_back(sentence);
     }
   }
-  if (sentences.size() <= 1) return false;
+  if (sentences.size() <= 1) return {};
   const std::vector<RequestClass> classes = routing.classify_requests(sentences);
   std::vector<std::string_view> candidates;
+  std::vector<RequestClass> candidate_classes;
   for (size_t index = 0; index < sentences.size(); ++index) {
-    if (classes[index].scope == RequestScope::kWholeDocument && !classes[index].is_continuation)
-      candidates.push_back(sentences[index]);
+    if (classes[index].scope != RequestScope::kWholeDocument || classes[index].is_continuation)
+      continue;
+    candidates.push_back(sentences[index]);
+    candidate_classes.push_back(classes[index]);
   }
+  if (candidates.empty() || !routing.classify_lines) return candidate_classes;
   // A greeting or a signature is not about passages either, but it requests nothing.
-  return !candidates.empty() &&
-         (!routing.classify_lines ||
-          std::ranges::count(routing.classify_lines(candidates), LineRole::kRequest) > 0);
+  const std::vector<LineRole> roles = routing.classify_lines(candidates);
+  std::vector<RequestClass> request_classes;
+  for (size_t index = 0; index < roles.size(); ++index) {
+    if (roles[index] == LineRole::kRequest) request_classes.push_back(candidate_classes[index]);
+  }
+  return request_classes;
 }
 
 std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
@@ -65,10 +73,16 @@ std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
       // "And for the tenant?" asks for a list if the request before it did.
       result.scope = previous_class->scope;
       result.kind = previous_class->kind;
+      result.whole_document_kind = previous_class->whole_document_kind;
     }
-    if (result.scope == RequestScope::kPassages &&
-        HasWholeDocumentSentence(requests[index], routing)) {
-      result.scope = RequestScope::kUncertain;
+    // A digest is no safer than passages for a request with a sentence that needs every word.
+    if (result.scope == RequestScope::kPassages ||
+        (routing.allows_digests && result.scope == RequestScope::kUncertain)) {
+      for (const RequestClass& part : ClassifyWholeDocumentSentences(requests[index], routing)) {
+        result.scope = RequestScope::kUncertain;
+        if (part.whole_document_kind == RequestKind::kEveryWord)
+          result.whole_document_kind = RequestKind::kEveryWord;
+      }
     }
     previous_class = &result;
   }
@@ -120,10 +134,13 @@ std::vector<TurnQuestion> ReadTurnQuestions(const SentenceEncoder& encoder,
   std::vector<std::string> texts;
   std::vector<std::string> context;  // The last question that depends on no other.
   for (size_t index = 0; index < turns.size(); ++index) {
-    const auto [scope, kind, is_continuation, refers_to_pasted_text] = classes[index];
+    const auto [scope, kind, is_continuation, refers_to_pasted_text, whole_document_kind] =
+        classes[index];
     questions.push_back(
         {.scope = scope,
          .kind = kind,
+         .whole_document_kind = whole_document_kind,
+         .is_continuation = is_continuation,
          .has_unbounded_pasted_text = refers_to_pasted_text && !turns[index].outer_text.empty()});
     std::vector<Query>& queries = questions.back().queries;
     const std::vector<std::string> sentences = ListQuestionSentences(requests[index]);

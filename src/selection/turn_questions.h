@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct TurnQuestion {
   std::vector<Query> queries;
   RequestScope scope = RequestScope::kUncertain;
   RequestKind kind = RequestKind::kQuestion;
+  std::optional<RequestKind> whole_document_kind;  // These two are as in RequestClass.
+  bool is_continuation = false;
   // The request refers to pasted text, and no file boundary separates that from the documents.
   bool has_unbounded_pasted_text = false;
 };

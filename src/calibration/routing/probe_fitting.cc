@@ -21,8 +21,8 @@ struct FittingSettings {
   double max_false_positive_rate;
   double min_true_positive_rate;
 };
-constexpr FittingSettings kRequestSettings{ProbeInput::kRequest, kRequestHeadCount, 0.03, 0.0125,
-                                           0.6};
+constexpr FittingSettings kRequestSettings{
+    ProbeInput::kRequest, kRequestHeadCount + kWholeDocumentHeadCount, 0.03, 0.0125, 0.6};
 constexpr FittingSettings kLineSettings{ProbeInput::kLine, kLineHeadCount, 0.03, 0.003, 0.75};
 
 using FeatureRows = std::vector<std::vector<float>>;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <random>
+#include <utility>
 
 #include "calibration/corpus.h"
 #include "plan/routing_heads.h"
+#include "selection/request_kind.h"
 #include "selection/routing/probe_features.h"
 #include "selection/routing/text_end_scan.h"
 #include "selection/text_pattern.h"
@@ -19,9 +21,15 @@ namespace {
 
 using Labels = std::map<size_t, bool>;
 
+// Returns the group of the requests of a whole-document head, by its index among those heads.
+std::string_view GetWholeDocumentGroup(size_t index) {
+  return GetScoredTaskName(
+      static_cast<RequestKind>(std::to_underlying(RequestKind::kSummary) + index));
+}
+
 // The texts of one fold by group. "passages" joins the four kinds of request about passages, and
-// "whole" includes "exhaustive". "explicit whole" keeps its meaning beside another request, which
-// "Put this in French" does not.
+// "whole" the other kinds. "explicit whole" keeps its meaning beside another request, which "Put
+// this in French" does not.
 class FoldTexts {
  public:
   explicit FoldTexts(int fold_index) : generator_(fold_index) {
@@ -39,7 +47,10 @@ class FoldTexts {
     }
     for (const char* kind : {"question", "scenario", "drafting", "letter"})
       std::ranges::copy(groups_[kind], std::back_inserter(groups_["passages"]));
-    std::ranges::copy(groups_["exhaustive"], std::back_inserter(groups_["whole"]));
+    for (size_t index = 0; index < kWholeDocumentHeadCount; ++index) {
+      std::ranges::copy(groups_[GetWholeDocumentGroup(index)],
+                        std::back_inserter(groups_["whole"]));
+    }
     for (const char* scope : {"passages", "whole"})
       std::ranges::copy(groups_[scope], std::back_inserter(groups_["request"]));
     static const TextPattern kExplicitScope(
@@ -70,13 +81,21 @@ class FoldTexts {
   std::mt19937 generator_;
 };
 
+Labels AddWholeDocumentLabels(Labels labels, std::string_view kind) {
+  for (size_t index = 0; index < kWholeDocumentHeadCount; ++index)
+    labels[kRequestHeadCount + index] = kind == GetWholeDocumentGroup(index);
+  return labels;
+}
+
+// If the probe is uncertain about such a request, its digest must follow the request's own words.
 Labels BuildKindLabels(std::string_view kind) {
-  return {{kPassagesHead, true},
-          {kContinuationHead, false},
-          {kScenarioHead, kind == "scenario"},
-          {kDraftingHead, kind == "drafting"},
-          {kLetterHead, kind == "letter"},
-          {kPastedTextHead, false}};
+  return AddWholeDocumentLabels({{kPassagesHead, true},
+                                 {kContinuationHead, false},
+                                 {kScenarioHead, kind == "scenario"},
+                                 {kDraftingHead, kind == "drafting"},
+                                 {kLetterHead, kind == "letter"},
+                                 {kPastedTextHead, false}},
+                                GetScoredTaskName(RequestKind::kExhaustiveQuestion));
 }
 
 void AddRequests(FoldTexts& texts, const auto& add_example) {
@@ -85,9 +104,18 @@ void AddRequests(FoldTexts& texts, const auto& add_example) {
   for (const char* kind : {"question", "scenario", "drafting", "letter"}) {
     for (const auto request : texts.GetGroup(kind)) add_example(request, BuildKindLabels(kind));
   }
-  for (const char* group : {"whole", "whole continuation"}) {
-    for (const auto request : texts.GetGroup(group)) add_example(request, whole);
+  for (size_t index = 0; index < kWholeDocumentHeadCount; ++index) {
+    const std::string_view kind = GetWholeDocumentGroup(index);
+    const Labels labels = AddWholeDocumentLabels(whole, kind);
+    for (const auto request : texts.GetGroup(kind)) add_example(request, labels);
+    add_example(texts.DrawText({kind, "remark"}), labels);
+    add_example(texts.DrawText({"opening", kind, "remark"}), labels);
+    add_example(texts.DrawText({"fact", kind}), labels);
+    // No other request reduces what a translation or a count needs.
+    add_example(texts.DrawText({kind, GetScoredTaskName(RequestKind::kEveryWord)}),
+                {{kPassagesHead, false}, {kEveryWordHead, true}});
   }
+  for (const auto request : texts.GetGroup("whole continuation")) add_example(request, whole);
   for (const auto request : texts.GetGroup("continuation"))
     add_example(request, {{kContinuationHead, true}});
   for (const auto request : texts.GetGroup("pasted text"))
@@ -99,7 +127,7 @@ void AddRequests(FoldTexts& texts, const auto& add_example) {
     add_example(texts.DrawText({"explicit whole", "question"}), whole);
     add_example(texts.DrawText({"question", "question"}), BuildKindLabels("question"));
     if (index >= kCombinationCount / 2) continue;
-    add_example(texts.DrawText({"whole", "remark"}), whole);
+    add_example(texts.DrawText({"opening", "question", "remark"}), BuildKindLabels("question"));
     add_example(texts.DrawText({preamble, "explicit whole"}), whole);
     add_example(texts.DrawText({"question", "remark"}), BuildKindLabels("question"));
     add_example(texts.DrawText({preamble, "passages"}),

@@ -27,8 +27,19 @@ constexpr int64_t kMaxCacheBytes = kMaxCacheEntryCount * 320;
 constexpr int64_t kIdleMemoryBytes = int64_t{16} << 20;
 // A false negative can drop the user's words, and a false positive costs only time.
 constexpr double kPastedTextThreshold = -1;
+constexpr double kEveryWordThreshold = 0;
 
 using Logits = std::vector<double>;  // One for each head. Empty if the text could not be processed.
+
+std::optional<RequestKind> ConvertWholeDocumentLogits(const Logits& logits) {
+  static_assert(std::to_underlying(RequestKind::kSummary) + kWholeDocumentHeadCount - 1 ==
+                std::to_underlying(RequestKind::kEveryWord));
+  if (logits.size() == kRequestHeadCount) return std::nullopt;
+  if (logits[kEveryWordHead] > kEveryWordThreshold) return RequestKind::kEveryWord;
+  const auto kind_logits = std::span(logits).subspan(kRequestHeadCount);
+  return static_cast<RequestKind>(std::to_underlying(RequestKind::kSummary) +
+                                  (std::ranges::max_element(kind_logits) - kind_logits.begin()));
+}
 
 RequestClass ConvertRequestLogits(const Logits& logits, double threshold) {
   if (logits.empty()) return {};
@@ -39,6 +50,7 @@ RequestClass ConvertRequestLogits(const Logits& logits, double threshold) {
   result.is_continuation =
       logits[kContinuationHead] > (result.scope == RequestScope::kPassages ? 0 : threshold);
   result.refers_to_pasted_text = logits[kPastedTextHead] > kPastedTextThreshold;
+  result.whole_document_kind = ConvertWholeDocumentLogits(logits);
   double max_logit = 0;
   for (const auto& [head_index, kind] : {std::pair(kScenarioHead, RequestKind::kScenario),
                                          {kDraftingHead, RequestKind::kDrafting},
@@ -57,10 +69,10 @@ LineRole ConvertLineLogits(const Logits& logits, double threshold) {
   return logits[kDocumentHead] > threshold ? LineRole::kDocument : LineRole::kUncertain;
 }
 
-// No two fits have the same bias.
+// No two fits have the same bias. A node of release 0.3 has fewer heads of the same fit.
 std::string IdentifyProbe(const Model& model, const LinearProbe& probe) {
-  return fmt::format("{} {} {}", model.config.shape.model_hash, kProbeFeatureVersion,
-                     probe.heads.front().bias);
+  return fmt::format("{} {} {} {}", model.config.shape.model_hash, kProbeFeatureVersion,
+                     probe.heads.front().bias, probe.heads.size());
 }
 
 Logits ParseLogits(std::string_view bytes, size_t head_count) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@ struct RequestClass {
   RequestKind kind = RequestKind::kQuestion;
   bool is_continuation = false;        // It takes its topic and scope from the request before it.
   bool refers_to_pasted_text = false;  // As "Does the clause below conflict with the cap?" does.
+  // Replaces `kind` unless the scope is kPassages. Empty if the probe has no heads for it.
+  std::optional<RequestKind> whole_document_kind;
 };
 
 // Returns one class for each request, or result of FormatInstructionInput.
@@ -35,6 +38,7 @@ struct RoutingOptions {
   bool forces_passages = false;  // The caller states that passages suffice for the last request.
   bool checks_record_lists = false;  // See MayNeedEveryRecord.
   bool expands_requests = true;      // If false, the selector's expander is not used.
+  bool allows_digests = false;       // If false, a whole-document request is not searched.
   EmbeddingLimits limits;
 };
 

@@ -2,11 +2,15 @@
 
 import contextlib
 
+import local_cluster
 import pytest
 from api_support import create_key
 from browser_support import Page, start_browser
 from local_cluster import LocalCluster
 from machine import Machine
+
+# The program's default on a host with 24 GiB, so that no result depends on the host's memory.
+local_cluster.default_memory_budget_mb = 12288
 
 
 @pytest.fixture

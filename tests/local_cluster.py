@@ -1,6 +1,7 @@
 """A cluster of `seqsplit up`, and the means to call, kill and restart its nodes."""
 
 import contextlib
+import functools
 import json
 import os
 import select
@@ -10,11 +11,15 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
+import weakref
 from dataclasses import dataclass
 from pathlib import Path
 
 DEFAULT_BINARY_PATH = Path(__file__).parent.parent / "build/bin/seqsplit"
 BINARY_PATH = Path(os.environ.get("SEQSPLIT_BINARY", DEFAULT_BINARY_PATH))
+RESPONSE_TIMEOUT_S = 300
+# For a cluster without --memory-budget-mb. conftest.py sets it; None leaves the program's default.
+default_memory_budget_mb = None
 
 
 def wait_until(get_result, timeout_s=30):
@@ -44,6 +49,21 @@ def reserve_port():
     return port
 
 
+@functools.cache
+def start_watchdog():
+    """Returns a process that kills its process group when this process exits, even on SIGKILL.
+
+    PR_SET_PDEATHSIG would also fire when the starting thread exits.
+    """
+    command = ["sh", "-c", "trap '' HUP; read line; kill -KILL 0"]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
+
+
+def start_child_process(command, **options):
+    """Like Popen, but neither the process nor its children outlive this process."""
+    return subprocess.Popen(list(map(str, command)), process_group=start_watchdog().pid, **options)
+
+
 def run_seqsplit(*arguments, check=True, **options):
     command = [BINARY_PATH, *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=120, **options)
@@ -51,8 +71,25 @@ def run_seqsplit(*arguments, check=True, **options):
     return result
 
 
+def set_read_deadline(response, timeout_s):
+    """Makes reads of `response` fail after `timeout_s` from now, even while keep-alives arrive."""
+    deadline = time.monotonic() + timeout_s
+    # A strong reference would be a cycle, and keep the socket of a dropped response open.
+    read_into = weakref.WeakMethod(response.fp.raw.readinto)
+
+    def read_before_deadline(buffer):
+        assert time.monotonic() < deadline, f"the response did not end within {timeout_s} s"
+        return read_into()(buffer)
+
+    response.fp.raw.readinto = read_before_deadline
+    return response
+
+
 def open_url(url, api_key, body=None, method=None, headers=None, timeout_s=60, tls_context=None):
-    """Returns the response, for an error status too. It has `status`, and iterates over lines."""
+    """Returns the response, for an error status too. It has `status`, and iterates over lines.
+
+    `timeout_s` limits each read. The larger of it and RESPONSE_TIMEOUT_S limits the whole body.
+    """
     request = urllib.request.Request(
         url,
         data=body if body is None or isinstance(body, bytes) else json.dumps(body).encode(),
@@ -65,9 +102,17 @@ def open_url(url, api_key, body=None, method=None, headers=None, timeout_s=60, t
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
     )
     try:
-        return opener.open(request, timeout=timeout_s)
+        response = opener.open(request, timeout=timeout_s)
     except urllib.error.HTTPError as error:
         return error
+    return set_read_deadline(response, max(timeout_s, RESPONSE_TIMEOUT_S))
+
+
+def build_memory_options(flags, node_count=1):
+    """Returns the option for 1 / `node_count` of the default budget, unless `flags` has one."""
+    if default_memory_budget_mb is None or any("--memory-budget-mb" in str(f) for f in flags):
+        return []
+    return ["--memory-budget-mb", default_memory_budget_mb // node_count]
 
 
 @dataclass
@@ -139,6 +184,7 @@ class LocalCluster:
         self.command += ["--nodes", node_count, "--deadline-ms", deadline_ms, *flags]
         if "--threads" not in flags:
             self.command += ["--threads", 1]
+        self.command += build_memory_options(flags)
         self.processes = []
 
     def __enter__(self):
@@ -167,7 +213,7 @@ class LocalCluster:
 
     def start_process(self, command):
         with self.log_path.open("a") as log:
-            process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+            process = start_child_process(command, stdout=log, stderr=log)
         self.processes.append(process)
         return process
 
@@ -196,6 +242,7 @@ class LocalCluster:
         command += ["--peer-listen", f"127.0.0.1:{reserve_port()}"]
         command += ["--seed", self.nodes[0].get_option("--peer-listen")]
         command += ["--deadline-ms", self.nodes[0].get_option("--deadline-ms")]
+        command += build_memory_options(flags, node_count=len(self.nodes))
         command += ["--secret-file", secret_file or self.directory / "secret", *flags]
         return LocalNode(
             node_id, f"http://{http_address}", None, data_directory, command, self.api_key

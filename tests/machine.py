@@ -1,9 +1,8 @@
 """A machine that is set up with `seqsplit init` or `seqsplit join`."""
 
 import re
-import subprocess
 
-from local_cluster import BINARY_PATH, reserve_port
+from local_cluster import BINARY_PATH, reserve_port, start_child_process
 
 
 class Machine:
@@ -21,7 +20,7 @@ class Machine:
         self.flags += ["--peer-listen", f"127.0.0.1:{reserve_port()}"]
 
     def start_node(self, **options):
-        self.processes.append(subprocess.Popen([BINARY_PATH, "serve", *self.config], **options))
+        self.processes.append(start_child_process([BINARY_PATH, "serve", *self.config], **options))
 
 
 def parse_join_arguments(text):

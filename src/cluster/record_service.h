@@ -89,6 +89,10 @@ class RecordService {
   // True if this node holds its lease and reaches storage on two machines.
   virtual bool CanCommit() const = 0;
 
+  // Returns the reachable storage nodes whose disks are full or have failed. It is empty while the
+  // stores of two machines accept writes.
+  virtual std::vector<NodeId> ListBlockingFailedStores() const = 0;
+
   // Must precede CreateRecord, at the request's arrival. `header` is as in GenerateCall.
   virtual void PrepareRecord(const wire::ResponseHeader& header) = 0;
 

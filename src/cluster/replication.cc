@@ -454,6 +454,18 @@ bool Replication::ReachesTwoStores() const {
 
 bool Replication::CanCommit() const { return HasLease() && ReachesTwoStores(); }
 
+std::vector<NodeId> Replication::ListBlockingFailedStores() const {
+  if (ReachesTwoStores()) return {};
+  const ReplicationContext& context = components_->context;
+  std::vector<NodeId> nodes;
+  for (const NodeId& node : context.storage_set.GetMembers()) {
+    const wire::StoreStatus& status = context.directory.GetStatus(node);
+    if (context.view.IsReachable(node) && status.process_id() != 0 && !status.accepts_writes())
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
 void Replication::PrepareRecord(const wire::ResponseHeader& header) {
   components_->open_records.PrepareRecord(header);
 }

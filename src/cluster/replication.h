@@ -106,6 +106,7 @@ class Replication : public RecordService {
 
   bool HasLease() const override;
   bool CanCommit() const override;
+  std::vector<NodeId> ListBlockingFailedStores() const override;
   void PrepareRecord(const wire::ResponseHeader& header) override;
   void CreateRecord(SharedHeader header, std::vector<NodeId> compute_nodes) override;
   void OpenRecord(const std::string& response_id) override;

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from api_support import remove_new_fields
+from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, remove_new_fields
 from local_cluster import wait_until
 from store_support import has_stored_bytes, wait_for_record_key
 
@@ -162,19 +162,24 @@ def fill_file_system(path):
     assert raised.value.errno == errno.ENOSPC
 
 
-def test_full_disk_ends_storage_duty_until_it_has_space(start_cluster):
+def restart_on_small_file_system(cluster, node):
+    """Returns the path of a new file on the 8 MiB tmpfs that is then `node.data_dir`."""
     namespace_command = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*namespace_command, "true"]).returncode != 0:
         pytest.skip("this host does not allow user namespaces")
-    cluster = start_cluster()
-    node = cluster.nodes[2]
     node.stop()
     mount_script = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
     node.command = [*namespace_command, "sh", "-c", mount_script, node.data_dir, *node.command]
     cluster.start_node(node)
+    return Path(f"/proc/{node.pid}/root{node.data_dir}/filler")
+
+
+def test_full_disk_ends_storage_duty_until_it_has_space(start_cluster):
+    cluster = start_cluster()
+    node = cluster.nodes[2]
+    filler_path = restart_on_small_file_system(cluster, node)
     records = create_records(cluster, 3)
 
-    filler_path = Path(f"/proc/{node.pid}/root{node.data_dir}/filler")
     fill_file_system(filler_path)
     wait_until(lambda: node.complete_chat() and not get_storage_status(node)["storage_duty"])
     assert "disk is full" in get_storage_status(node)["storage_failure"]
@@ -185,3 +190,28 @@ def test_full_disk_ends_storage_duty_until_it_has_space(start_cluster):
     wait_until(lambda: get_storage_status(node)["storage_duty"])
     record_count = get_storage_status(cluster.nodes[0])["record_count"]
     wait_until(lambda: get_storage_status(node)["record_count"] == record_count)
+
+
+def iterate_events(response):
+    assert response.status == 200, response.read()
+    return (json.loads(line[6:]) for line in response if line.startswith(b"data: {"))
+
+
+def test_stream_ends_with_an_error_while_a_full_disk_blocks_its_commits(start_cluster):
+    cluster = start_cluster(node_count=2, model=SLOW_MODEL)
+    gateway, full_node = cluster.nodes
+    filler_path = restart_on_small_file_system(cluster, full_node)
+    wait_until(gateway.is_ready)
+    with gateway.open_url(CHAT_PATH, build_chat_body("Hi", 20000, stream=True)) as response:
+        events = iterate_events(response)
+        response_id = next(events)["id"]
+        fill_file_system(filler_path)
+        error = list(events)[-1]["error"]
+    assert error["code"] == "unavailable"
+    assert "full or have failed: node1" in error["message"]
+
+    filler_path.unlink()
+    wait_until(gateway.is_ready)
+    token_count = len(gateway.request_json(f"/v1/records/{response_id}")["tokens"])
+    with gateway.open_url(f"/v1/streams/{response_id}?starting_after={token_count}") as response:
+        assert next(iterate_events(response))["id"] == response_id

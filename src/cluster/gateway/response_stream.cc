@@ -1,6 +1,6 @@
 #include "cluster/gateway/response_stream.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <utility>
@@ -96,6 +96,7 @@ void ResponseStream::HandleRecordEvent(RecordEvent event) {
                         },
                         [&](const RecordCommitted& committed) {
                           committed_token_count_ = committed.token_count;
+                          commit_wait_start_time_ = context_.GetTime();
                         },
                         [&](RecordCancelled& cancelled) {
                           committed_token_count_ = static_cast<int>(cancelled.tokens.size());
@@ -121,11 +122,20 @@ void ResponseStream::HandleTick() {
       return EndStream(CallFailed{{ErrorCode::kNotFound, "The matter has been deleted."}});
     return EndStream(CallFailed{{ErrorCode::kUnauthenticated, "The API key's person was purged."}});
   }
+  if (!AwaitsCommit()) commit_wait_start_time_ = context_.GetTime();
   if (const std::optional<CallFailed> refusal = FindCommitRefusal()) {
     // Its replicas would continue it. With a key, a repeat can have received its ID elsewhere.
     if (header_->is_background() && header_->idempotency_key().empty())
       records_.CancelRecord(response_id_);
     return EndStream(*refusal);
+  }
+  if (const std::vector<NodeId> nodes = ListOverdueFailedStores(); !nodes.empty()) {
+    const std::string message = fmt::format(
+        "response {} cannot continue, because the disks of these nodes are full or have failed: "
+        "{}; resume it when they accept writes",
+        response_id_, fmt::join(nodes, ", "));
+    context_.AddLogEntry(LogEntry::Level::kWarning, "{}", message);
+    return EndStream(CallFailed{{ErrorCode::kUnavailable, message}, kRetryAfter});
   }
   CheckAuthor();
   status_.HandleTick();
@@ -150,13 +160,28 @@ void ResponseStream::CancelIfAuthorErased() {
     records_.CancelRecord(response_id_);
 }
 
+bool ResponseStream::AwaitsCommit() const {
+  if (const auto* streaming = std::get_if<Streaming>(&state_))
+    return committed_token_count_ != streaming->appended_token_count;
+  const auto* cancelled = std::get_if<Cancelled>(&state_);
+  return cancelled != nullptr && committed_token_count_ != cancelled->tokens.size();
+}
+
+// A stream pauses for a machine that is unreachable, which can be restarting. A full disk needs an
+// administrator, and keep-alive comments would hide it from the client's timeouts.
+std::vector<NodeId> ResponseStream::ListOverdueFailedStores() const {
+  if (context_.GetTime() - commit_wait_start_time_ < context_.timing.outage_timeout) return {};
+  return records_.ListBlockingFailedStores();
+}
+
 std::optional<CallFailed> ResponseStream::FindCommitRefusal() const {
   if (!negotiation_ || !header_ || has_opened_client_) return std::nullopt;
   // Replicas whose acknowledgements are late can run a background response, so it is not refused as
   // busy. It waits for its commit.
   const bool is_due = !header_->is_background() && negotiation_->IsRefusalDue(kTickInterval);
   if (!records_.CanCommit() &&
-      (is_due || negotiation_->GetRemainingTime() < -context_.timing.outage_timeout)) {
+      (is_due || negotiation_->GetRemainingTime() < -context_.timing.outage_timeout ||
+       !ListOverdueFailedStores().empty())) {
     std::string message = "fewer than two machines can store the answer";
     if (header_->is_background()) {
       message += fmt::format("; background response {} can still run if other machines stored it",

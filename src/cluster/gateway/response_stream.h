@@ -87,6 +87,8 @@ class ResponseStream {
   void StartLookupIfDue(Admitting& state);
   void RefuseAtDeadline();
   void RefuseKeyClients();
+  bool AwaitsCommit() const;
+  std::vector<NodeId> ListOverdueFailedStores() const;
   std::optional<CallFailed> FindCommitRefusal() const;
   void DeliverTokens(const SerializedTokens& tokens);
   void SendToClients(const ClientEvent& event);
@@ -108,6 +110,7 @@ class ResponseStream {
   bool is_author_revoked_ = false;
   bool is_restored_ = false;                  // As in RecordOpened.
   std::optional<int> committed_token_count_;  // Unset until the header is committed.
+  Instant commit_wait_start_time_ = context_.GetTime();
   std::map<CallId, Client> clients_;
   bool has_opened_client_ = false;
   std::string refusal_message_;  // Set while the prefill of a refused request continues.

@@ -1,13 +1,16 @@
 """Searches of a node's records.db files. See "Erasure" in docs/internals/replication.md."""
 
 import contextlib
+import re
 import shutil
 import sqlite3
+import subprocess
 import tempfile
 from pathlib import Path
 
 from local_cluster import wait_until
 
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "src"
 SLOT_BYTE_COUNT = 32
 KEY_BYTE_COUNT = 16
 CHECKSUM_OFFSET = 24
@@ -46,3 +49,29 @@ def find_record_key(node, response_id):
 
 def wait_for_record_key(node, response_id):
     return wait_until(lambda: find_record_key(node, response_id))
+
+
+def read_store_state(node):
+    """Returns the node's saved wire.StoreState in text format, or "" if a write tore the copy."""
+    try:
+        rows, _ = read_rows(node, "state", "state")
+    except (sqlite3.DatabaseError, FileNotFoundError):
+        return ""
+    command = ["protoc", "--decode=seqsplit.wire.StoreState", "cluster/replication.proto"]
+    value = b"".join(value for (value,) in rows)
+    return subprocess.check_output(command, input=value, cwd=SOURCE_DIRECTORY).decode()
+
+
+def read_store_version(stopped_node):
+    return int(re.search(r"^version: (\d+)", read_store_state(stopped_node), re.MULTILINE)[1])
+
+
+def wait_for_later_position(peers, node, version):
+    """Returns once each of `peers` has saved a position of `node`'s store beyond `version`."""
+    pattern = rf'peer_positions {{\s*key: "{node.id}"\s*value {{[^}}]*version: (\d+)'
+
+    def has_later_position(peer):
+        match = re.search(pattern, read_store_state(peer))
+        return match and int(match[1]) > version
+
+    wait_until(lambda: all(map(has_later_position, peers)))

@@ -15,11 +15,10 @@ from records.test_majority import (
     wait_for_refusal,
 )
 from records.test_record_safety import create_records, list_record_ids, wait_until_restored
+from store_support import read_store_version, wait_for_later_position
 from worker_support import start_worker, wait_for_worker
 
 from operations.test_peer_trust import join_node, read_secret, remove_node
-
-POSITION_SAVE_TIME_S = 2  # Peers save a store's position within this time.
 
 
 def save_copy(node):
@@ -123,8 +122,10 @@ def test_outdated_copies_of_all_nodes_name_the_restore_and_stay_in_place(start_c
     for node in cluster.nodes:
         node.stop(signal.SIGTERM)
         save_copy(node)
+        copy_version = read_store_version(node)
         cluster.start_node(node)
-        time.sleep(POSITION_SAVE_TIME_S)
+        peers = [peer for peer in cluster.nodes if peer is not node]
+        wait_for_later_position(peers, node, copy_version)
     run_only(cluster, [])
     for node in cluster.nodes:
         switch_to_copy(node)

@@ -116,7 +116,7 @@ def test_replacement_that_joins_before_the_removal_of_a_dead_node_stays(start_cl
     replacement = describe_joiner(cluster, "replacement", founder, read_secret(cluster, founder))
     cluster.start_node(replacement, wait_until_ready=False)
     wait_until(lambda: "replacement" in replacement.get_members())
-    time.sleep(0.5)  # The founder saves its peers every 0.2 s.
+    wait_until(lambda: b"replacement" in Path(founder.data_dir, "state").read_bytes())
     remove_node(cluster, founder, dead)
     wait_until(replacement.is_ready)
     replacement.complete_chat()

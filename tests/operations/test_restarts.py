@@ -25,15 +25,15 @@ def test_drain_waits_for_an_open_conversion(start_cluster):
 
     def send_parts():
         yield b"The tenant "
-        time.sleep(1)
+        # The node sends this interim reply once the handler reads the body.
+        assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100 ")
         stopper.start()
         wait_until(lambda: "draining before a stop" in cluster.log_path.read_text())
         time.sleep(3)
         yield b"is Ada."
 
-    connection.request(
-        "POST", "/v1/documents", send_parts(), {"Authorization": f"Bearer {node.api_key}"}
-    )
+    headers = {"Authorization": f"Bearer {node.api_key}", "Expect": "100-continue"}
+    connection.request("POST", "/v1/documents", send_parts(), headers)
     assert "The tenant is Ada." in json.load(connection.getresponse())["text"]
     stopper.join()
 

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import wait_until
+from store_support import read_store_version, wait_for_later_position
 
 LEASE_DURATION_S = 4
 
@@ -118,9 +119,10 @@ def test_backup_catches_up_although_every_node_restarts(
     key = create_key(restored)
     run_only(cluster, [informed] if is_peer_stopped_first else [informed, stale])
     shutil.copytree(restored.data_dir, tmp_path / "backup")
+    backup_version = read_store_version(restored)
     cluster.start_node(restored)
     if not is_peer_stopped_first:
-        time.sleep(2)  # Peers save a position within this time.
+        wait_for_later_position([stale], restored, backup_version)
         stale.stop()
     path = f"/v1/records/{restored.complete_chat()['id']}"
     revoke_key(restored, key)

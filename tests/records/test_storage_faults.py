@@ -7,13 +7,17 @@ import shutil
 import signal
 import sqlite3
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 from api_support import CHAT_PATH, SLOW_MODEL, build_chat_body, remove_new_fields
 from local_cluster import wait_until
-from store_support import has_stored_bytes, wait_for_record_key
+from store_support import (
+    has_stored_bytes,
+    read_store_version,
+    wait_for_later_position,
+    wait_for_record_key,
+)
 
 
 def get_storage_status(node):
@@ -85,10 +89,11 @@ def test_records_missing_from_a_backup_are_restored(start_cluster):
     create_records(cluster, 1)
     node.stop()
     backup = {path: path.read_bytes() for path in get_database_files(node)}
+    backup_version = read_store_version(node)
     cluster.start_node(node)
     create_records(cluster, 3)
     wait_until(lambda: get_storage_status(node)["record_count"] == 4)
-    time.sleep(2)  # Peers learn the store's version at their next catalog exchange.
+    wait_for_later_position(cluster.nodes[::2], node, backup_version)
     node.stop()
     for path, content in backup.items():
         path.write_bytes(content)

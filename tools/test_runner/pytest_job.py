@@ -92,5 +92,7 @@ def run_pytest(
             cause = f"pytest exited with code {command_result.exit_code}"
             if command_result.exit_code == TIMEOUT_EXIT_CODE:
                 cause = f"the file exceeded its deadline of {timeout_s:.0f} s"
+            elif sandbox.is_cancelled():
+                cause = "the run was cancelled"
             add_abnormal_exit(cause, directory / "pytest", result)
         return result

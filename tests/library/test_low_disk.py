@@ -30,7 +30,6 @@ def test_question_and_deletion_precede_the_refusal_of_uploads(disk, start_cluste
     matter_id = colleague.create_matter()
     file_id = colleague.upload_file(matter_id, b"The rent is 100.")["id"]
     subprocess.run(["mount", "-o", "remount,size=900m", disk], check=True)
-    time.sleep(6)  # Until each node has measured its free space.
     with ThreadPoolExecutor(16) as executor:
         uploads = [
             executor.submit(uploader.upload_file, None, b"A letter.", 503)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <future>
+#include <map>
 
 #include "search/library_index.h"
 #include "search/search_terms.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kMinCandidateCount = 32;
 // Up to this many passages in all, those without a term of the query are candidates too.
 constexpr size_t kMaxExhaustivePassageCount = 160;
+// Of a file that needs a hit of its own.
+constexpr size_t kMinFileCandidateCount = 4;
 // The weights of a logistic score, fitted on half of the contracts in that journal entry.
 constexpr double kTermWeight = 11.5;
 constexpr double kCosineWeight = 54;
@@ -40,17 +43,36 @@ void AddUnmatchedPassages(std::span<const std::shared_ptr<const IndexedFile>> fi
   }
 }
 
+// Keeps the first `count` of `items`, and the first `count_per_file` of each file.
+template <typename Item>
+void KeepBestItems(std::vector<Item>& items, size_t count, size_t count_per_file,
+                   auto Item::* file) {
+  std::map<std::remove_reference_t<decltype(items[0].*file)>, size_t> counts_by_file;
+  std::vector<Item> kept_items;
+  for (Item& item : items) {
+    if (++counts_by_file[item.*file] <= count_per_file || kept_items.size() < count)
+      kept_items.push_back(std::move(item));
+  }
+  items = std::move(kept_items);
+}
+
 Result<std::vector<TermMatch>> ListCandidates(
     std::span<const std::shared_ptr<const IndexedFile>> files, const SearchQuery& query,
     bool uses_encoder) {
   SEQSPLIT_ASSIGN_OR_RETURN(const auto terms, ListQueryTerms(query.texts));
-  if (!uses_encoder) return RankByTerms(files, terms, query.max_hit_count);
+  const size_t count = std::max(query.max_hit_count, uses_encoder ? kMinCandidateCount : 0);
   size_t passage_count = 0;
   for (const auto& file : files) passage_count += file->passages.size();
-  if (passage_count > kMaxExhaustivePassageCount)
-    return RankByTerms(files, terms, std::max(query.max_hit_count, kMinCandidateCount));
+  const bool is_exhaustive = uses_encoder && passage_count <= kMaxExhaustivePassageCount;
+  if (!is_exhaustive && files.size() > query.max_covered_file_count)
+    return RankByTerms(files, terms, count);
   SEQSPLIT_ASSIGN_OR_RETURN(auto matches, RankByTerms(files, terms, passage_count));
-  AddUnmatchedPassages(files, matches);
+  if (is_exhaustive) {
+    AddUnmatchedPassages(files, matches);
+  } else {
+    KeepBestItems(matches, count, uses_encoder ? kMinFileCandidateCount : 1,
+                  &TermMatch::file_index);
+  }
   return matches;
 }
 
@@ -109,7 +131,8 @@ Result<SearchResult> SearchService::SearchMatters(const SearchQuery& query, Sele
     }
     if (selector != nullptr && !result.hits.empty()) RerankHits(*selector, query, result.hits);
     std::erase_if(result.hits, [&](const SearchHit& hit) { return hit.score < query.min_score; });
-    result.hits.resize(std::min(result.hits.size(), query.max_hit_count));
+    const bool covers_each_file = result.searched_files.size() <= query.max_covered_file_count;
+    KeepBestItems(result.hits, query.max_hit_count, covers_each_file ? 1 : 0, &SearchHit::file);
     return result;
   }
 }
@@ -136,7 +159,7 @@ Result<SearchService::FileList> SearchService::SelectFiles(const SearchQuery& qu
 
 Status SearchService::ListHits(FileList files, const SearchQuery& query, bool uses_encoder,
                                SearchResult& result) {
-  FileList searched_files;
+  FileList& searched_files = result.searched_files;
   std::vector<std::shared_ptr<const IndexedFile>> indexed_files;
   for (auto& file : files) {
     std::shared_ptr<const IndexedFile> indexed = index_->FindFile(*file);

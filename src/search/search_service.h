@@ -19,6 +19,8 @@ struct SearchQuery {
   std::vector<std::string> matter_ids;  // The caller has checked the access to each.
   std::vector<std::string> texts;       // Alternative wordings, at least one.
   size_t max_hit_count = 10;
+  // With up to this many files, each one's best passage is a hit too, beyond `max_hit_count`.
+  size_t max_covered_file_count = 0;
   double min_score = 0;
   std::function<bool(const FileInfo&)> includes_file;  // Optional.
   // How long the search waits for files that are not indexed yet, or that keep being replaced.
@@ -37,6 +39,7 @@ struct SearchHit {
 
 struct SearchResult {
   std::vector<SearchHit> hits;  // The best first.
+  std::vector<std::shared_ptr<const FileInfo>> searched_files;
   // Those without text, and then the `unindexed_file_count` that are not indexed yet.
   std::vector<std::shared_ptr<const FileInfo>> unsearched_files;
   size_t unindexed_file_count = 0;

@@ -200,6 +200,30 @@ def test_question_after_many_distinct_words_is_searched(ben):
     assert (len(call["results"]), call["unsearched_file_count"]) == (1, 0)
 
 
+@pytest.mark.parametrize("options", [{}, WORDS_ONLY])
+def test_file_search_reads_each_file_of_a_small_matter_or_names_it(ben, options):
+    def search_files(**fields):
+        tool = {"type": "file_search", "vector_store_ids": [ben.matter_id]} | options | fields
+        body = ben.build_question("Which law governs each contract?", tools=[tool])
+        response = ben.request_json("POST", "/v1/responses", body)
+        call = response["output"][0]
+        read_ids = {hit["file_id"] for hit in call["results"]}
+        assert call["unread_file_count"] == len(call["unread_file_ids"])
+        assert set(call["unread_file_ids"]) == set(file_ids) - read_ids
+        note = f"Files without an excerpt: {call['unread_file_count']}."
+        assert (note in ben.read_prompt(response["id"])) == (read_ids != set(file_ids))
+        return read_ids
+
+    # The first file has more passages than a search compares by meaning, and all match best.
+    clauses = "\f".join(f"This law governs each contract {index}." for index in range(200))
+    file_ids = [ben.add_file(clauses.encode())]
+    file_ids += [ben.add_file(f"Ohio law applies to lot {index}.".encode()) for index in range(5)]
+    assert search_files() == set(file_ids)
+    assert search_files(max_num_results=2) == {file_ids[0]}
+    file_ids += [ben.add_file(f"Utah law applies to lot {index}.".encode()) for index in range(3)]
+    assert search_files() == {file_ids[0]}
+
+
 def force_search_answer(user, question, answer):
     """Returns the response, and its checked citations."""
     body = user.build_question(question, max_output_tokens=300)

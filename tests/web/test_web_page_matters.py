@@ -291,6 +291,16 @@ def test_answer_over_a_matter_mentions_a_file_without_text(page, ana):
     page.wait_for_text(".search-hits .warning", "1 file without text")
 
 
+def test_answer_over_a_matter_names_the_files_that_were_not_read(page, ana):
+    for index in range(8):
+        ana.upload_file(ana.matter_id, f"Tenant {index} pays the highest rent.".encode())
+    ana.upload_file(ana.matter_id, b"Bicycles stay outside.", filename=f"{MARKUP}.txt")
+    open_page(page, ana, f"matter/{ana.matter_id}/ask")
+    page.find(".search-hint")
+    page.ask_question("Which tenant pays the highest rent?", 1)
+    page.wait_for_text(".search-hits .warning", f"Not read: {MARKUP}.txt.")
+
+
 def test_citation_of_a_search_answer_has_the_page_of_its_hit(page, ana):
     for page_number, fee in [(4, "$4"), (7, "$5")]:
         pages = [FILLER] * (page_number - 1) + [f"{PARKING_CLAUSE} A twelfth bicycle costs {fee}."]

@@ -58,7 +58,9 @@ json FormatFileSearchItem(const RecordMetadata& metadata, const std::string& ite
           {"status", "completed"},
           {"queries", call.at("queries")},
           {"results", call.at("results")},
-          {"unsearched_file_count", call.value("unsearched_file_count", json())}};
+          {"unsearched_file_count", call.value("unsearched_file_count", json())},
+          {"unread_file_count", call.value("unread_file_count", json())},
+          {"unread_file_ids", call.value("unread_file_ids", json::array())}};
 }
 
 json ListFileCitations(const RecordMetadata& metadata, std::string_view answer_text) {

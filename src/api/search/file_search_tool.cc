@@ -17,6 +17,7 @@ using nlohmann::json;
 
 // About 1,000 tokens, which an office reads within the default deadline with the 8B model.
 constexpr size_t kDefaultHitCount = 8;
+constexpr size_t kMaxUnreadIdCount = 100;
 // A question with fewer terms, such as "And the tenant?", is searched with the one before it.
 constexpr size_t kMinStandaloneTermCount = 3;
 constexpr std::string_view kExcerptNote =
@@ -24,6 +25,9 @@ constexpr std::string_view kExcerptNote =
     "that "
     "you use. If something is not in them, say \"not in these excerpts\", never that the files "
     "lack it.)\n\n";
+constexpr std::string_view kOmissionNote =
+    "(Files without an excerpt: {}. If the request is about all files, say that those were not "
+    "read.)\n\n";
 constexpr std::string_view kNoHitNote =
     "(A search of the files found no passage for this request. Say so if it needs one.)\n\n";
 
@@ -90,8 +94,17 @@ std::string JoinHits(std::span<const SearchHit> hits) {
   return text + '\n';
 }
 
+// Returns the IDs of the searched files that have no hit.
+std::vector<std::string> ListUnreadFileIds(const SearchResult& result) {
+  std::vector<std::string> ids;
+  for (const auto& file : result.searched_files) {
+    if (std::ranges::count(result.hits, file, &SearchHit::file) == 0) ids.push_back(file->id);
+  }
+  return ids;
+}
+
 // Returns one document for each file of `hits`, the best first, with its passages in text order.
-ChatMessage FormatExcerpts(std::vector<SearchHit> hits) {
+ChatMessage FormatExcerpts(std::vector<SearchHit> hits, size_t omitted_file_count) {
   ChatMessage excerpts;
   for (auto first = hits.begin(); first != hits.end();) {
     const std::shared_ptr<const FileInfo> file = first->file;
@@ -104,12 +117,17 @@ ChatMessage FormatExcerpts(std::vector<SearchHit> hits) {
     excerpts.file_ranges.push_back({begin, excerpts.content.size()});
   }
   excerpts.content += hits.empty() ? kNoHitNote : kExcerptNote;
+  if (!hits.empty() && omitted_file_count > 0)
+    excerpts.content += fmt::format(kOmissionNote, omitted_file_count);
   return excerpts;
 }
 
 void InsertExcerpts(const std::string& query, const SearchResult& result, ChatMessage& message,
                     RecordMetadata& metadata) {
-  ChatMessage excerpts = FormatExcerpts(result.hits);
+  std::vector<std::string> unread_ids = ListUnreadFileIds(result);
+  const size_t unread_count = unread_ids.size();
+  unread_ids.resize(std::min(unread_count, kMaxUnreadIdCount));
+  ChatMessage excerpts = FormatExcerpts(result.hits, unread_count + result.unsearched_files.size());
   const size_t byte_count = excerpts.content.size();
   for (const auto [begin, end] : message.file_ranges)
     excerpts.file_ranges.push_back({byte_count + begin, byte_count + end});
@@ -119,7 +137,9 @@ void InsertExcerpts(const std::string& query, const SearchResult& result, ChatMe
                {"results", json::array()},
                {"inserted_byte_count", byte_count},
                // File names in a record would outlast the files' deletion.
-               {"unsearched_file_count", result.unsearched_files.size()}};
+               {"unsearched_file_count", result.unsearched_files.size()},
+               {"unread_file_count", unread_count},
+               {"unread_file_ids", unread_ids}};
   for (const SearchHit& hit : result.hits)
     call["results"].emplace_back(FormatSearchHit(hit))["text"] = hit.text;
   metadata.file_search_call = SerializeJson(call);
@@ -145,6 +165,8 @@ ApiResult<FileSearchTool> ExtractFileSearchTool(json& body, std::string& body_te
     fields.RejectValue("vector_store_ids", "an array of IDs");
   FileSearchTool tool;
   tool.search.query.max_hit_count = kDefaultHitCount;
+  if (fields.GetJson("max_num_results") == nullptr)
+    tool.search.query.max_covered_file_count = kDefaultHitCount;
   SEQSPLIT_RETURN_IF_ERROR(ParseSearchOptions(fields, tool.search));
   const json choice = body.value("tool_choice", json());
   tool.is_chosen = choice != "none";

@@ -13,7 +13,7 @@ import { openFileViewer } from "./file_viewer.js";
 import { formatDate, formatWait } from "./format.js";
 import { deleteRecords, formatConversationHash, listConversationRecords } from "./history.js";
 import { RecordClient } from "./matter_api.js";
-import { createHitElements, createSearchEvidence, createSearchNotice, findSearchCall } from "./search_evidence.js";
+import { createHitElements, createSearchEvidence, createSearchNotice, createUnreadNotices, findSearchCall } from "./search_evidence.js";
 import { createSectionOffer, createTableOffers, storeQuestionReview } from "./review_offers.js";
 import { Turn } from "./turn.js";
 import { TurnEvidence } from "./turn_evidence.js";
@@ -349,8 +349,12 @@ export class Conversation {
   }
 
   async #loadEvidence(turn, response) {
-    const hits = findSearchCall(response)?.results;
-    if (hits) turn.showSearchHits(createHitElements(this.client.client, hits));
+    const call = findSearchCall(response);
+    const hits = call?.results;
+    if (hits) {
+      const notices = hits.length > 0 ? await createUnreadNotices(this.client.client, call) : [];
+      turn.showSearchHits([...notices, ...createHitElements(this.client.client, hits)]);
+    }
     if (!this.#hasDocuments(turn) && !hits?.length) return;
     try {
       const path = `/v1/records/${turn.responseId}/sources?limit=${SOURCE_COUNT}`;

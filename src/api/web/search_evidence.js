@@ -5,6 +5,8 @@ import { formatQuantity } from "./format.js";
 import { describeHit, openHit } from "./matter_search.js";
 import { TurnEvidence } from "./turn_evidence.js";
 
+const MAX_NAME_COUNT = 10;
+
 const collapseSpaces = (text) => text.replace(/\s+/g, " ").normalize();
 
 /** Returns the file_search call of `response`, or undefined if it has none. */
@@ -15,6 +17,18 @@ export function createCoverageNotices(unsearchedCount) {
   if (!unsearchedCount) return [];
   const text = `The search did not cover ${formatQuantity(unsearchedCount, "file")} without text. See the matter's files.`;
   return [createNotice("warning", text)];
+}
+
+/** Returns a warning that names the searched files of which the model read nothing in the file_search `call`. */
+export async function createUnreadNotices(client, { unread_file_count: count, unread_file_ids: ids }) {
+  if (!count) return [];
+  // A file can have been deleted since.
+  const readFile = (id) => client.requestJson("GET", `/v1/files/${encodeURIComponent(id)}`);
+  const results = await Promise.allSettled(ids.slice(0, MAX_NAME_COUNT).map(readFile));
+  const names = results.flatMap(({ value }) => value?.filename ?? []).sort();
+  if (names.length < count) names.push(formatQuantity(count - names.length, names.length > 0 ? "other file" : "file"));
+  const advice = ". For an answer about each file, make a review table.";
+  return [createNotice("warning", createElement("strong", {}, "Not read: "), names.join("; ") + advice)];
 }
 
 /** Returns what can be said of an answer whose search results are gone, or were none. */

@@ -2,6 +2,8 @@
 
 Each entry records one bug: its cause, the fixes that were tried, and its test.
 
+- [A wrong section had the mark of a confirmed citation](wrong-section-was-confirmed.md)
+- [A question about each file read half of them](question-about-each-file-read-half.md)
 - [ThreadSanitizer reported a race in `ContextPrefetcher::SetNodeState`](atomic-shared-pointers-raced.md)
 - [An answer stated a selection score that was not measured for it](selection-score-was-not-measured.md)
 - [Text in a font with blank glyphs was read](blank-glyphs-were-read.md)

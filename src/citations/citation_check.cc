@@ -6,6 +6,7 @@
 #include <string>
 
 #include "citations/page_references.h"
+#include "citations/section_support.h"
 #include "selection/section_labels.h"
 #include "selection/text_pattern.h"
 #include "selection/tracked_changes.h"
@@ -33,6 +34,7 @@ class CitationLookup {
 
   Citation FindCitation(CitationKind kind, std::string_view text, const MatchFinder& find_matches) {
     Citation citation{kind, text};
+    if (kind != CitationKind::kSection) citation.find_matches = find_matches;
     for (CitedDocument& document : documents_) {
       const std::vector<TextLocation> locations = document.FindLocations(text, find_matches);
       const bool is_match = !locations.empty() && locations[0].origin == TextOrigin::kDocument;
@@ -62,7 +64,7 @@ class CitationLookup {
         literal_text[offset] = literal_text[offset + change.size() - 1] = ' ';
       }
     }
-    return FindCitation(CitationKind::kQuotation, text, [&](const DocumentIndex& document) {
+    return FindCitation(CitationKind::kQuotation, text, [=](const DocumentIndex& document) {
       DocumentIndex::Matches matches = document.FindQuotation(literal_text);
       if (!matches.empty() || !deletions.empty() || literal_text == text) return matches;
       return document.FindQuotation(RemovePadding(AcceptChanges(text), text).text);
@@ -74,6 +76,10 @@ class CitationLookup {
       if (auto location = document.LocatePassage(passage)) return location;
     }
     return std::nullopt;
+  }
+
+  void CheckSections(std::string_view answer, std::span<Citation> citations) {
+    CheckSectionSupport(answer, citations, documents_, questions_);
   }
 
  private:
@@ -158,7 +164,7 @@ std::vector<Citation> CheckCitations(std::string_view answer,
   const auto add_sections = [&](const std::vector<SectionReference>& references) {
     for (const SectionReference& reference : references) {
       const std::optional<Statute> statute = FindStatute(answer, reference.text);
-      add_citation(lookup.FindCitation(
+      Citation citation = lookup.FindCitation(
           CitationKind::kSection, reference.text, [&](const DocumentIndex& document) {
             // The statute is either this document, or one that it cites.
             if (!statute || document.HasTitle(statute->title))
@@ -168,7 +174,9 @@ std::vector<Citation> CheckCitations(std::string_view answer,
                 return mentions;
             }
             return DocumentIndex::Matches();
-          }));
+          });
+      if (!statute) citation.section_label = reference.label;
+      add_citation(citation);
     }
   };
   add_sections(ListSectionReferences(answer));
@@ -186,10 +194,11 @@ std::vector<Citation> CheckCitations(std::string_view answer,
     if (!amount.has_leading_symbol) continue;
     add_citation(lookup.FindCitation(
         CitationKind::kAmount, amount.text,
-        [&](const DocumentIndex& document) { return document.FindAmount(amount); }));
+        [amount](const DocumentIndex& document) { return document.FindAmount(amount); }));
   }
   std::ranges::sort(citations, {}, [](const Citation& citation) { return citation.text.begin(); });
   CheckPageReferences(citations, lookup.LocatePassage(context.best_passage));
+  lookup.CheckSections(answer, citations);
   return citations;
 }
 

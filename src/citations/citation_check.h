@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -10,6 +11,15 @@
 namespace seqsplit {
 
 enum class CitationKind : uint8_t { kQuotation, kSection, kAmount, kPage };
+
+// Whether a cited section has the quotations and numbers that its sentence states.
+struct SectionSupport {
+  enum class Verdict : uint8_t { kUnchecked, kPresent, kAbsent };
+
+  Verdict verdict = Verdict::kUnchecked;
+  std::string_view subject;  // A view of the answer: the first text that is present or absent.
+  std::vector<std::string> other_labels;  // Of the first sections that have an absent subject.
+};
 
 struct Citation {
   CitationKind kind = CitationKind::kQuotation;
@@ -20,7 +30,10 @@ struct Citation {
   // confirm nothing, unless a quotation has current text and marks the deletions as the document
   // does. A question confirms only an amount.
   std::string_view match = {};
-  bool is_ambiguous = false;  // Several documents confirm it.
+  bool is_ambiguous = false;       // Several documents confirm it.
+  MatchFinder find_matches = {};   // Of a quotation or an amount.
+  std::string section_label = {};  // Empty for the section of a statute.
+  SectionSupport support = {};     // Of a section, whose `match` shows only that it exists.
 };
 
 struct CitationContext {
@@ -40,7 +53,7 @@ struct CitationContext {
 // text. A section matches its heading, or else a reference to it; a suffix such as "(b)" is not
 // checked. In a Markdown table, the numbers of a "Section" column are sections, and a cell that a
 // document has word for word is a quotation. Any other amount of money matches the same value in
-// the same currency. For pages, see CheckPageReferences.
+// the same currency. See also CheckPageReferences and CheckSectionSupport.
 std::vector<Citation> CheckCitations(std::string_view answer,
                                      std::span<const std::string_view> documents,
                                      const CitationContext& context = {});

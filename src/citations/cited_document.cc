@@ -19,6 +19,8 @@ std::string RemoveComments(std::string text) {
   return text;
 }
 
+std::string BuildCurrentText(std::string_view text) { return RemoveComments(AcceptChanges(text)); }
+
 std::vector<std::string_view> SplitIntoPages(std::string_view text) {
   static const TextPattern kPageBreak(R"(\f)");
   return kPageBreak.SplitText(text);
@@ -48,7 +50,10 @@ DocumentIndex::DocumentIndex(std::string text, std::string_view document)
       compact_text_(RemovePadding(text_, document)),
       words_(ListTextWords(compact_text_.text)),
       sections_(text_),
-      amounts_(ListAmounts(compact_text_.text)) {
+      amounts_(ListAmounts(compact_text_.text)),
+      quantities_(ListQuantities(compact_text_.text)) {
+  for (Quantity& quantity : quantities_)
+    quantity.text = compact_text_.GetSourceView(quantity.text, document);
   for (Amount& amount : amounts_) amount.text = compact_text_.GetSourceView(amount.text, document);
 }
 
@@ -76,6 +81,24 @@ DocumentIndex::Matches DocumentIndex::FindAmount(const Amount& amount) const {
   return matches;
 }
 
+DocumentIndex::Matches DocumentIndex::FindQuantity(const std::u32string& key) const {
+  Matches matches;
+  for (const Quantity& quantity : quantities_) {
+    if (quantity.key == key) matches.push_back(quantity.text);
+  }
+  return matches;
+}
+
+DocumentIndex::Matches DocumentIndex::ListSectionTexts(const std::string& label) const {
+  Matches texts = sections_.ListSectionTexts(label);
+  for (std::string_view& text : texts) text = GetDocumentView(text);
+  return texts;
+}
+
+std::string DocumentIndex::FindEnclosingLabel(std::string_view range) const {
+  return sections_.FindEnclosingLabel(range.data() - document_.data());
+}
+
 bool DocumentIndex::HasTitle(std::string_view title) const {
   const auto opening = std::span(words_).first(std::min(words_.size(), kMaxTitleWordCount));
   return !FindFragments(opening, ListFragments(title)).empty();
@@ -93,6 +116,7 @@ CitedDocument::CitedDocument(std::string_view text, TextOrigin origin,
     : text_(text),
       origin_(origin),
       page_starts_(page_starts.begin(), page_starts.end()),
+      has_only_excerpts_(!page_starts.empty()),
       has_page_breaks_(!page_starts.empty() || text.contains('\f')) {
   static const TextPattern kLabel(R"(^\s*(?:Document|File)(?: \d+)?: (.{1,1024}?)\r?\n)");
   static const TextPattern kMarkup(R"(\[(?:deleted: |inserted: |comment))");
@@ -123,8 +147,7 @@ std::vector<TextLocation> CitedDocument::FindLocations(std::string_view citation
       if (locations.size() == kMaxPageCount) return;
     }
   };
-  search_version(current_index_, TextOrigin::kDocument,
-                 [&] { return RemoveComments(AcceptChanges(text_)); });
+  search_version(current_index_, TextOrigin::kDocument, [&] { return BuildCurrentText(text_); });
   if (!has_markup_) return locations;
   search_version(comment_index_, TextOrigin::kComment, [&] {
     std::string current_text = AcceptChanges(text_);
@@ -140,6 +163,19 @@ std::vector<TextLocation> CitedDocument::FindLocations(std::string_view citation
       search_version(markup_index_, origin, [&] { return std::string(text_); });
   }
   return locations;
+}
+
+const DocumentIndex& CitedDocument::GetCurrentIndex() {
+  if (!current_index_) current_index_.emplace(BuildCurrentText(text_), text_);
+  return *current_index_;
+}
+
+std::string_view CitedDocument::LimitToExcerpt(std::string_view range) const {
+  // The page between two excerpts is unknown.
+  const auto gap = std::ranges::find_if(page_starts_, [&](const PageStart& start) {
+    return start.page == 0 && start.begin > range.begin();
+  });
+  return gap == page_starts_.end() ? range : range.substr(0, gap->begin - range.begin());
 }
 
 std::optional<TextLocation> CitedDocument::LocatePassage(std::string_view passage) const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "citations/amounts.h"
+#include "citations/quantities.h"
 #include "citations/word_search.h"
 #include "selection/section_index.h"
 #include "selection/tracked_changes.h"
@@ -48,6 +49,10 @@ class DocumentIndex {
   Matches FindQuotation(std::string_view quotation) const;
   Matches FindSection(const std::string& label) const;
   Matches FindAmount(const Amount& amount) const;
+  Matches FindQuantity(const std::u32string& key) const;
+  // These two are as in SectionIndex.
+  Matches ListSectionTexts(const std::string& label) const;
+  std::string FindEnclosingLabel(std::string_view range) const;
   bool HasTitle(std::string_view title) const;
   // Returns whether `range`, a view of the document, has words in this version, and exactly those
   // of `text`.
@@ -64,6 +69,7 @@ class DocumentIndex {
   std::vector<TextWord> words_;  // Of `compact_text_`.
   SectionIndex sections_;
   std::vector<Amount> amounts_;
+  std::vector<Quantity> quantities_;
 };
 
 using MatchFinder = std::function<DocumentIndex::Matches(const DocumentIndex&)>;
@@ -82,6 +88,13 @@ class CitedDocument {
   std::vector<TextLocation> FindLocations(std::string_view citation,
                                           const MatchFinder& find_matches);
 
+  // Of the text with its tracked changes accepted, and without comments.
+  const DocumentIndex& GetCurrentIndex();
+
+  // Of a document that has only a search's excerpts, returns `range` up to its excerpt's end.
+  std::string_view LimitToExcerpt(std::string_view range) const;
+  bool HasOnlyExcerpts() const { return has_only_excerpts_; }
+
   // Returns the largest part of `passage` that is on one page, or no value unless `passage`, a view
   // of the same string, overlaps this document.
   std::optional<TextLocation> LocatePassage(std::string_view passage) const;
@@ -94,6 +107,7 @@ class CitedDocument {
   std::string_view file_name_;
   const char* title_end_ = nullptr;
   std::vector<PageStart> page_starts_;
+  bool has_only_excerpts_ = false;
   bool has_page_breaks_ = false;
   bool has_markup_ = false;
   // Each is built for its first search.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "citations/claims.h"
 #include "citations/number_words.h"
 #include "selection/text_pattern.h"
 
@@ -13,13 +14,6 @@ constexpr size_t kMaxSubjectLocationCount = 48;
 
 bool IsPage(const Citation& citation) { return citation.kind == CitationKind::kPage; }
 
-bool AreInOneSentence(const Citation& first, const Citation& second) {
-  static const TextPattern kSentenceEnd(
-      R"(\n|(?<!\bNo|\bInc|\bLtd|\bCo)[.!?](?:["*)]|”)* +\**[A-Z])");
-  // A quotation can have the full stop, and the second citation can start the next sentence.
-  return !kSentenceEnd.OccursIn({first.text.end() - 1, second.text.begin() + 1});
-}
-
 // Returns whether `second` is a line such as "Page: 4" in the list item or paragraph of `first`.
 bool IsPageFieldOfItem(const Citation& first, const Citation& second) {
   static const TextPattern kItemStart(R"(\n(?: *\n|[*#]*\d+[.)] |#))");
@@ -27,23 +21,6 @@ bool IsPageFieldOfItem(const Citation& first, const Citation& second) {
   const std::string_view gap(first.text.end(), second.text.begin());
   return !IsPage(first) && IsPage(second) && second.text.contains(':') &&
          kLineStart.OccursIn(gap) && !kItemStart.OccursIn(gap);
-}
-
-// From the most specific. A name is a quoted heading, party or defined term.
-enum class SubjectKind : uint8_t { kWording, kAmount, kSection, kName, kNone };
-
-SubjectKind GetSubjectKind(const Citation& citation) {
-  static const TextPattern kName(R"(^[A-Z][^\s\d]*+(?: (?:[A-Z][^\s\d]*+|of|and|the|&)){0,7}\z)");
-  if (citation.kind == CitationKind::kAmount) return SubjectKind::kAmount;
-  if (citation.kind == CitationKind::kSection) return SubjectKind::kSection;
-  const bool is_name = kName.OccursIn(citation.text);
-  const auto names_document = [&](const TextLocation& location) {
-    return location.is_in_title &&
-           (is_name || !IntersectViews(location.text, location.file_name).empty());
-  };
-  if (IsPage(citation) || std::ranges::any_of(citation.locations, names_document))
-    return SubjectKind::kNone;
-  return is_name ? SubjectKind::kName : SubjectKind::kWording;
 }
 
 // Returns the locations of the most specific kind among `citations`.
@@ -102,38 +79,19 @@ std::vector<std::string_view> ListPageReferences(std::string_view text, bool is_
 
 void CheckPageReferences(std::span<Citation> citations,
                          const std::optional<TextLocation>& best_passage) {
-  using Iterator = std::span<Citation>::iterator;
   // If the answer starts with a page, its page fields can precede their subjects.
   const auto are_separate = [&](const Citation& first, const Citation& second) {
     return !AreInOneSentence(first, second) &&
            (IsPage(citations[0]) || !IsPageFieldOfItem(first, second));
   };
-  const auto find_sentence_end = [&](Iterator begin) {
-    const auto last = std::adjacent_find(begin, citations.end(), are_separate);
-    return last == citations.end() ? last : last + 1;
-  };
-  const auto first_page = std::ranges::find_if(citations, IsPage);
-  for (auto begin = citations.begin(), end = begin; begin != citations.end(); begin = end) {
-    end = find_sentence_end(begin);
-    // A run of pages is one claim. In a sentence with several, each precedes or each follows its
-    // subjects.
-    for (Iterator previous_end = begin, run;
-         (run = std::find_if(previous_end, end, IsPage)) != end;) {
-      const auto run_end = std::find_if_not(run, end, IsPage);
-      const auto next_run = std::find_if(run_end, end, IsPage);
-      const bool is_only_run = previous_end == begin && next_run == end;
-      std::vector<TextLocation> locations =
-          ListSubjectLocations(is_only_run      ? std::span(begin, end)
-                               : IsPage(*begin) ? std::span(run_end, next_run)
-                                                : std::span(previous_end, run));
-      if (locations.empty() && run == first_page) {
-        if (std::none_of(run_end, citations.end(), IsPage))
-          locations = ListSubjectLocations(citations);
-        if (locations.empty() && best_passage) locations = {*best_passage};
-      }
-      for (Citation& page : std::span(run, run_end)) SetSubject(page, locations);
-      previous_end = run_end;
+  const std::vector<Claim> claims = ListClaims(citations, CitationKind::kPage, are_separate);
+  for (const Claim& claim : claims) {
+    std::vector<TextLocation> locations = ListSubjectLocations(claim.subjects);
+    if (locations.empty() && &claim == &claims.front()) {
+      if (claims.size() == 1) locations = ListSubjectLocations(citations);
+      if (locations.empty() && best_passage) locations = {*best_passage};
     }
+    for (Citation& page : claim.references) SetSubject(page, locations);
   }
 }
 

@@ -66,8 +66,19 @@ void PrintCitations(const json& citations, bool is_quiet) {
     const std::string text = FormatTextOnOneLine(citation);
     const std::string locations = FormatLocations(citation.value("locations", json::array()));
     const json& match = citation.at("match");
+    const json support = citation.value("support", json::object());
+    const std::string verdict = support.value("verdict", "");
+    if (verdict == "absent") {
+      const auto labels = support.at("other_sections").get<std::vector<std::string>>();
+      warnings += fmt::format("seqsplit: this section lacks \"{}\": {}",
+                              FormatTextOnOneLine(support), text);
+      if (!labels.empty()) warnings += fmt::format(" [see {}]", fmt::join(labels, ", "));
+      warnings += '\n';
+      continue;
+    }
     if (!match.is_null() && match.value("origin", "") != "question") {
-      confirmations += fmt::format("- {} [{}]\n", text, locations);
+      confirmations += fmt::format("- {} [{}{}]\n", text, locations,
+                                   verdict == "unchecked" ? "; content not checked" : "");
       continue;
     }
     const bool is_page = type == "page";

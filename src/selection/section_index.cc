@@ -39,7 +39,7 @@ bool StartsParagraph(std::string_view document, std::string_view number) {
   static const TextPattern kEnd(R"((?:^|[.:;|\f]|\n[ \t\r]*\n)[\s("')]*$)");
   const size_t offset = number.begin() - document.begin();
   const size_t byte_count = std::min(offset, kMaxLineByteCount);
-  return kEnd.OccursIn(document.substr(offset - byte_count, byte_count));
+  return offset == 0 || kEnd.OccursIn(document.substr(offset - byte_count, byte_count));
 }
 
 // Returns the numbers at the starts of lines that are sections, not addresses, dates or quantities.
@@ -58,6 +58,41 @@ std::vector<SectionReference> ListSectionNumbers(std::string_view document) {
            !HasSibling(number.label, labels_by_style[is_punctuated(number)]);
   });
   return numbers;
+}
+
+// Returns the subsections' numbers that precede a capital and are no references, wherever they are
+// in a line, if the number before or after each is among them or in `headings`.
+std::vector<SectionReference> ListRunInNumbers(std::string_view document,
+                                               std::span<const SectionReference> headings,
+                                               std::span<const SectionReference> references) {
+  static const TextPattern kNumber(
+      R"((?<!\S)(\d{1,2}(?:\.\d{1,2}){1,3}+)\.?(?:\s|\xC2\xA0)++(?:"|“)?[A-Z])");
+  std::set<const char*> reference_ends;
+  for (const SectionReference& reference : references) reference_ends.insert(reference.text.end());
+  std::set<std::string> labels;
+  for (const SectionReference& heading : headings) labels.insert(heading.label);
+  std::vector<SectionReference> numbers;
+  for (const TextPattern::Match& match : kNumber.FindAllMatches(document)) {
+    const std::string_view number = match[1];
+    if (reference_ends.contains(number.end()) || IsQuantityOrDate(document, number)) continue;
+    numbers.push_back({std::string(number), GetRestOfLine(document, number.begin())});
+  }
+  const std::set<std::string> heading_labels = labels;
+  for (const SectionReference& number : numbers) labels.insert(number.label);
+  std::erase_if(numbers, [&](const SectionReference& number) {
+    const std::string parent = number.label.substr(0, number.label.rfind('.'));
+    return heading_labels.contains(number.label) || !HasSibling(number.label, labels) ||
+           !(labels.contains(parent) || HasSibling(number.label, heading_labels));
+  });
+  return numbers;
+}
+
+// Returns whether the heading `next_label` ends the section `label`. A lower number does not,
+// because it starts a list inside that section.
+bool EndsSection(const std::string& label, const std::string& next_label) {
+  if (next_label == label || ContinuesSection(label, next_label)) return false;
+  return IsAttachmentLabel(next_label) ||
+         ParseLabelComponents(next_label) > ParseLabelComponents(label);
 }
 
 }  // namespace
@@ -85,9 +120,23 @@ std::vector<SectionReference> ListSectionHeadings(std::string_view document) {
   return evidence;
 }
 
-SectionIndex::SectionIndex(std::string_view document) {
+SectionIndex::SectionIndex(std::string_view document) : document_(document) {
   std::vector<SectionReference> evidence = ListSectionHeadings(document);
-  std::ranges::move(ListSectionReferences(document), std::back_inserter(evidence));
+  std::vector<SectionReference> references = ListSectionReferences(document);
+  std::ranges::move(ListRunInNumbers(document, evidence, references), std::back_inserter(evidence));
+  for (const auto& [label, text] : evidence) {
+    // A sentence has several headings if the first section is short.
+    size_t offset = 0;
+    if (!headings_.empty() && text.end() == headings_.back().text.end()) {
+      const SectionReference& previous = headings_.back();
+      const size_t previous_offset = text.size() - std::min(text.size(), previous.text.size());
+      offset = text.find(label, previous_offset + previous.label.size());
+    }
+    if (!IsInTableOfContents(document, text))
+      headings_.push_back({label, text.substr(offset == std::string_view::npos ? 0 : offset)});
+  }
+  std::ranges::stable_sort(headings_, {}, [](const auto& heading) { return heading.text.begin(); });
+  std::ranges::move(references, std::back_inserter(evidence));
   std::ranges::stable_partition(evidence, [&](const SectionReference& reference) {
     return !IsInTableOfContents(document, reference.text);
   });
@@ -99,6 +148,27 @@ SectionIndex::SectionIndex(std::string_view document) {
 std::string_view SectionIndex::FindSection(const std::string& label) const {
   const auto section = sections_.find(label);
   return section == sections_.end() ? std::string_view() : section->second;
+}
+
+std::vector<std::string_view> SectionIndex::ListSectionTexts(const std::string& label) const {
+  const auto starts_section = [&](const SectionReference& heading) {
+    return heading.label == label || heading.label.starts_with(label + '.');
+  };
+  std::vector<std::string_view> texts;
+  for (auto first = headings_.begin(), next = first;
+       (first = std::find_if(next, headings_.end(), starts_section)) != headings_.end();) {
+    next = std::find_if(first + 1, headings_.end(),
+                        [&](const auto& heading) { return EndsSection(label, heading.label); });
+    texts.emplace_back(first->text.begin(),
+                       next == headings_.end() ? document_.end() : next->text.begin());
+  }
+  return texts;
+}
+
+std::string SectionIndex::FindEnclosingLabel(size_t offset) const {
+  const auto next = std::ranges::upper_bound(headings_, document_.begin() + offset, {},
+                                             [](const auto& other) { return other.text.begin(); });
+  return next == headings_.begin() ? std::string() : std::prev(next)->label;
 }
 
 }  // namespace seqsplit

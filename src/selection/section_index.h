@@ -21,7 +21,16 @@ class SectionIndex {
   // number that starts it, a reference to it, or its line in the table of contents.
   std::string_view FindSection(const std::string& label) const;
 
+  // Returns the text from each heading with this label to the end of its last subsection. Several
+  // headings can have one label, as those of a contract and of its exhibit.
+  std::vector<std::string_view> ListSectionTexts(const std::string& label) const;
+
+  // Returns the label of the last heading at or before the byte `offset`, or an empty string.
+  std::string FindEnclosingLabel(size_t offset) const;
+
  private:
+  std::string_view document_;
+  std::vector<SectionReference> headings_;  // In text order. Each text starts at its heading.
   std::map<std::string, std::string_view> sections_;
 };
 

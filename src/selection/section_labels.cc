@@ -36,7 +36,8 @@ std::vector<SectionReference> ListMatchedNumbers(const TextPattern& pattern,
   return references;
 }
 
-// A component that does not start with a digit is 0.
+}  // namespace
+
 std::vector<int> ParseLabelComponents(std::string_view label) {
   std::vector<int> components;
   for (const auto component : std::views::split(label, '.')) {
@@ -44,8 +45,6 @@ std::vector<int> ParseLabelComponents(std::string_view label) {
   }
   return components;
 }
-
-}  // namespace
 
 int ParseRomanNumeral(std::string_view numeral) {
   int total = 0;

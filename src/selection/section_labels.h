@@ -14,6 +14,9 @@ namespace seqsplit {
 // `numeral` has only the letters I, V and X.
 int ParseRomanNumeral(std::string_view numeral);
 
+// Returns 4 and 2 for "4.2". A component that does not start with a digit is 0.
+std::vector<int> ParseLabelComponents(std::string_view label);
+
 // Returns the label of the heading that `text` starts with.
 std::optional<std::string> ParseHeading(std::string_view text);
 

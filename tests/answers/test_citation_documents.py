@@ -11,6 +11,8 @@ from mock_node import DONE, run_mock_nodes
 FILLER = "The parties agree to these terms. " * 70
 LEASE_WITH_LABEL = f"{FILLER}\n\nDocument: Schedule B\n\nThe deposit is $8,000."
 DEPOSIT_QUESTION = "How much is the deposit?"
+NUMBERED_LEASE = f"6.2 Invoices. The Tenant pays within five (5) days.\n\n7.1 Patents. {FILLER}"
+SECTION_ANSWER = "Section 6.2 gives 5 days. So does Section 7.1. Pay in five days (Section 7.1)"
 
 
 @pytest.fixture(scope="module")
@@ -65,10 +67,9 @@ def test_wrong_page_gets_the_page_of_the_best_passage(node, stated_page):
     assert [(item["file"], item["page"]) for item in citation["locations"]] == [("lease.pdf", 2)]
 
 
-def test_ask_prints_where_each_citation_is(node, tmp_path):
-    text = f"{FILLER}\fThe rent is [deleted: $3,000] [inserted: $4,000]."
+def print_citations(node, tmp_path, text, answer):
+    """Returns the lines that `ask` writes to standard error for `answer`."""
     (tmp_path / "lease.txt").write_text(text)
-    answer = "It is $4,000 on page 7. It was $3,000, not $50 or $60"
     sources = request_sources(node, [f"Document: lease.txt\n\n{text}"], answer, "Is it $50?")
     choice = {"delta": {"content": answer}, "finish_reason": "stop"}
     chunk = {"id": "resp_1", "choices": [choice], "seqsplit": {"index": 0}}
@@ -79,8 +80,21 @@ def test_ask_prints_where_each_citation_is(node, tmp_path):
         )
         mock_node.files = {"/v1/models/default": b"{}", "/v1/cluster": b"{}"}
         arguments = ["ask", "lease.txt", "Is it $50?", "--url", mock_node.url, "--api-key", "key"]
-        output = run_seqsplit(*arguments, cwd=tmp_path).stderr
-    assert output.splitlines()[-5:] == [
+        return run_seqsplit(*arguments, cwd=tmp_path).stderr.splitlines()
+
+
+def test_ask_confirms_only_a_section_with_the_cited_number(node, tmp_path):
+    assert print_citations(node, tmp_path, NUMBERED_LEASE, SECTION_ANSWER)[-3:] == [
+        "- Section 6.2 [lease.txt]",
+        "- Section 7.1 [lease.txt; content not checked]",
+        'seqsplit: this section lacks "five days": Section 7.1 [see 6.2]',
+    ]
+
+
+def test_ask_prints_where_each_citation_is(node, tmp_path):
+    text = f"{FILLER}\fThe rent is [deleted: $3,000] [inserted: $4,000]."
+    answer = "It is $4,000 on page 7. It was $3,000, not $50 or $60"
+    assert print_citations(node, tmp_path, text, answer)[-5:] == [
         "- $4,000 [lease.txt, page 2]",
         "seqsplit: this page is not confirmed: page 7 [the passage is in lease.txt, page 2]",
         "seqsplit: this amount is not in the document: $3,000"

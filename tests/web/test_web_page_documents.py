@@ -4,7 +4,13 @@ import json
 import re
 from email.message import EmailMessage
 
-from answers.test_citation_documents import DEPOSIT_QUESTION, LEASE_WITH_LABEL, find_deposit_match
+from answers.test_citation_documents import (
+    DEPOSIT_QUESTION,
+    LEASE_WITH_LABEL,
+    NUMBERED_LEASE,
+    SECTION_ANSWER,
+    find_deposit_match,
+)
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, build_pdf
 from browser_support import FORCE_ANSWER_SCRIPT, read_responses
 from document_support import build_annotated_docx
@@ -202,6 +208,22 @@ def test_markdown_has_tables_but_no_markup_link_or_lost_text(page, staff_key):
     assert page.get_texts(".answer td") == ["Rent", "$5"]
     assert page.get_texts(".answer :is(td strong, li[value='9'])") == ["Rent", "Law"]
     assert "excess" in page.find(".answer").text
+
+
+def test_section_is_marked_only_for_what_was_checked(page, staff_key):
+    page.drop_file("lease.txt", NUMBERED_LEASE.encode())
+    page.browser.execute_script(FORCE_ANSWER_SCRIPT, f" {SECTION_ANSWER} ")
+    page.ask_question("When must we pay?", token_count=None)
+    page.find(".turn.checked")
+    assert page.get_texts(".answer .found") == ["Section 6.2"]
+    assert page.get_texts(".answer .location") == [
+        " [lease.txt]",
+        " [lease.txt; content not checked]",
+        " [lease.txt; lacks “five days”]",
+    ]
+    assert page.get_texts(".evidence .notice") == [
+        "Section not confirmed: Section 7.1 lacks “five days” (see 6.2)"
+    ]
 
 
 def test_missing_citation_thinking_and_a_loop_are_shown_apart(page, staff_key):

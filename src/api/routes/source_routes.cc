@@ -20,6 +20,8 @@ using nlohmann::json;
 constexpr const char* kCitationTypeNames[] = {"quotation", "section", "amount", "page"};
 // Indexed by TextOrigin.
 constexpr const char* kOriginNames[] = {"document", "comment", "deletion", "question"};
+// Indexed by SectionSupport::Verdict.
+constexpr const char* kVerdictNames[] = {"unchecked", "present", "absent"};
 constexpr int kDefaultSourceCount = 5;
 constexpr int kMaxSourceCount = 50;
 
@@ -95,6 +97,11 @@ json FormatCitations(std::string_view answer_text, const PromptMessages& message
                          {"answer_offset", citation.text.begin() - answer_text.begin()},
                          {"match", std::move(match)},
                          {"locations", std::move(locations)}});
+    if (citation.kind != CitationKind::kSection) continue;
+    const auto& [verdict, subject, other_labels] = citation.support;
+    citations.back()["support"] = {{"verdict", kVerdictNames[static_cast<size_t>(verdict)]},
+                                   {"text", subject},
+                                   {"other_sections", other_labels}};
   }
   return citations;
 }

@@ -4,7 +4,17 @@ import { createButton, createElement, createNotice } from "./dom.js";
 
 const ORIGIN_PREFIXES = { comment: "a comment in ", deletion: "deleted text in " };
 
-const isConfirmed = ({ match }) => Boolean(match) && match.origin !== "question";
+const isInDocument = ({ match }) => Boolean(match) && match.origin !== "question";
+
+// A section that exists can lack what the answer cites it for.
+const lacksSubject = ({ support }) => support?.verdict === "absent";
+const isUnchecked = (citation) => isInDocument(citation) && citation.support?.verdict === "unchecked";
+
+function describeCitation({ type, text, support }) {
+  if (!lacksSubject({ support })) return type === "quotation" ? `“${text}”` : text;
+  const otherSections = support.other_sections.length > 0 ? ` (see ${support.other_sections.join(", ")})` : "";
+  return `${text} lacks “${support.text}”${otherSections}`;
+}
 
 // A question can state the user's own amount, but no section or wording of a document.
 const isMissing = ({ type, match, locations }) =>
@@ -43,8 +53,8 @@ export class TurnEvidence {
     return this.citations.map((citation) => {
       const begin = decoder.decode(bytes.subarray(0, citation.answer_offset)).length;
       const wrapText = (part) =>
-        isConfirmed(citation)
-          ? this.#linkText(part, citation.match, "found")
+        isInDocument(citation) && !lacksSubject(citation)
+          ? this.#linkText(part, citation.match, isUnchecked(citation) ? "unchecked" : "found")
           : createElement("mark", { className: isMissing(citation) ? "missing" : "warning" }, part);
       const createSuffix = () => this.#createLocationLabel(citation);
       return { begin, end: begin + citation.text.length, wrapText, createSuffix };
@@ -73,8 +83,9 @@ export class TurnEvidence {
       return ["; ", this.#linkText(location.page ? `${source}, page ${location.page}` : source, location)];
     });
     if (parts.length === 0) return [];
-    const prefix = isConfirmed(citation) ? "" : citation.type === "page" ? "the passage is in " : "only in ";
-    return [createElement("span", { className: "location small" }, ` [${prefix}`, ...parts.slice(1), "]")];
+    const prefix = isInDocument(citation) ? "" : citation.type === "page" ? "the passage is in " : "only in ";
+    const remark = lacksSubject(citation) ? `; lacks “${citation.support.text}”` : isUnchecked(citation) ? "; content not checked" : "";
+    return [createElement("span", { className: "location small" }, ` [${prefix}`, ...parts.slice(1), `${remark}]`)];
   }
 
   #createCitationNotices() {
@@ -82,9 +93,10 @@ export class TurnEvidence {
       ["error", "Not found in the document: ", (citation) => isMissing(citation) && citation.type !== "page"],
       ["error", "Page not confirmed: ", (citation) => isMissing(citation) && citation.type === "page"],
       ["warning", "Not in the current text: ", (citation) => !isMissing(citation) && !citation.match],
+      ["warning", "Section not confirmed: ", lacksSubject],
     ];
     return groups.flatMap(([kind, heading, isListed]) => {
-      const texts = this.citations.filter(isListed).map(({ type, text }) => (type === "quotation" ? `“${text}”` : text));
+      const texts = this.citations.filter(isListed).map(describeCitation);
       if (texts.length === 0) return [];
       return createNotice(kind, createElement("strong", {}, heading), [...new Set(texts)].join("; "));
     });

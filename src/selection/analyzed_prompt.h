@@ -2,9 +2,11 @@
 
 // What Selector computes and PromptAnalysis reads. Internal to this module.
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "selection/digest/digest.h"
 #include "selection/prompt_analysis.h"
 #include "selection/request_kind.h"
 #include "selection/request_ranking.h"
@@ -33,18 +35,30 @@ struct TurnSearch {
   size_t GetSentenceCount() const { return ranking.relevances.size(); }
 };
 
+struct DigestSearch {
+  Digest digest;
+  // Its ranking is empty, and its positions are those of the last turn with a document.
+  TurnSearch search;
+  int suffix_token_count = 0;  // Of the template, after the last message.
+  bool has_sources = false;    // The last turn was also searched for passages.
+};
+
 struct AnalyzedPrompt {
   Selectability selectability = Selectability::kNoDocument;
   int token_count = 0;
   std::vector<TokenId> gap_tokens;
   std::vector<TokenId> note_tokens;
-  // These two are empty if no turn was searched. If the prompt is kSelectable, its last turn was.
+  // These two are empty if no turn was searched. If the prompt is kSelectable and has no digest,
+  // its last turn was searched for passages.
   std::vector<PromptSentence> sentences;
   std::vector<TurnSearch> searches;
+  std::optional<DigestSearch> digest_search;  // Only if the prompt is kSelectable.
 
   // Returns the search whose kind, conditions and ranking a step must have been scored with. The
   // prompt is kSelectable.
-  const TurnSearch& GetLastSearch() const { return searches.back(); }
+  const TurnSearch& GetLastSearch() const {
+    return digest_search ? digest_search->search : searches.back();
+  }
 };
 
 }  // namespace seqsplit

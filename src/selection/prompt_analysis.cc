@@ -31,8 +31,25 @@ TokenRange GetSegment(const AnalyzedPrompt& prompt, size_t search_index) {
                                                      : prompt.searches[search_index].end_position};
 }
 
+const TurnSearch& GetFirstSearch(const AnalyzedPrompt& prompt) {
+  return prompt.digest_search ? prompt.digest_search->search : prompt.searches.front();
+}
+
+// Returns the tokens besides the documents that count against a digest's budget. Later turns do
+// not, so that they extend a cached prompt.
+int CountTokensOutsideDigest(const AnalyzedPrompt& prompt) {
+  int token_count = prompt.digest_search->search.end_position +
+                    std::max(prompt.digest_search->suffix_token_count, kMinSuffixTokenCount) +
+                    static_cast<int>(prompt.note_tokens.size());
+  for (const PromptSentence& sentence : prompt.sentences)
+    token_count -= sentence.passage.range.GetLength();
+  return token_count;
+}
+
 // Returns the length of the first turn's prompt without any optional sentence.
 int CountRequiredTokens(const AnalyzedPrompt& prompt) {
+  if (prompt.digest_search)
+    return CountTokensOutsideDigest(prompt) + prompt.digest_search->digest.CountRequiredTokens();
   const TurnSearch& search = prompt.searches.front();
   std::vector<TokenRange> ranges;
   SentenceChoice(prompt, search, 0)
@@ -83,38 +100,39 @@ std::string_view DescribeSelectability(Selectability selectability) {
 
 Selectability PromptAnalysis::GetSelectability() const { return prompt_->selectability; }
 
-bool PromptAnalysis::IsDigestSelected() const {
-  return GetSelectability() == Selectability::kSelectable &&
-         NeedsDigest(prompt_->GetLastSearch().kind);
-}
+bool PromptAnalysis::IsDigestSelected() const { return prompt_->digest_search.has_value(); }
 
 const std::vector<TokenId>& PromptAnalysis::GetGapTokens() const { return prompt_->gap_tokens; }
 
 TokenInsertion PromptAnalysis::GetExcerptNote() const {
-  if (prompt_->searches.empty()) return {};
+  if (prompt_->searches.empty() && !IsDigestSelected()) return {};
   // A raw prompt that ends with its document is continued by the model, so nothing may follow it.
-  const int position = prompt_->searches.front().passage_position;
+  const int position = GetFirstSearch(*prompt_).passage_position;
   return position < prompt_->token_count ? TokenInsertion{position, prompt_->note_tokens}
                                          : TokenInsertion();
 }
 
 int PromptAnalysis::ComputeTokenBudget(const SelectionStep& step) const {
   const int token_count = GetFirstTurnTokenCount();
-  if (prompt_->searches.empty()) return CountKeptTokens(step, token_count);
+  if (prompt_->searches.empty() && !IsDigestSelected()) return CountKeptTokens(step, token_count);
+  const size_t sentence_count =
+      IsDigestSelected() ? prompt_->sentences.size() : prompt_->searches.front().GetSentenceCount();
   std::set<TokenRange> document_headings;
-  for (const PromptSentence& sentence :
-       std::span(prompt_->sentences).first(prompt_->searches.front().GetSentenceCount())) {
+  for (const PromptSentence& sentence : std::span(prompt_->sentences).first(sentence_count))
     document_headings.insert(sentence.document_heading);
-  }
   // The cap must not rule out a step whose share leaves room for a long system message.
   return std::max(
       CountKeptTokens(step, token_count, std::ssize(document_headings)),
       std::min(2 * CountRequiredTokens(*prompt_), static_cast<int>(step.share * token_count)));
 }
 
-int PromptAnalysis::CountTurns() const { return std::ssize(prompt_->searches); }
+int PromptAnalysis::CountTurns() const {
+  return IsDigestSelected() ? 1 : static_cast<int>(prompt_->searches.size());
+}
 
 int PromptAnalysis::GetFirstTurnTokenCount() const {
+  if (const auto& digest = prompt_->digest_search)
+    return digest->search.end_position + digest->suffix_token_count;
   if (prompt_->searches.empty()) return prompt_->token_count;
   return prompt_->token_count - prompt_->searches.back().end_position +
          prompt_->searches.front().end_position;
@@ -125,6 +143,11 @@ std::vector<TokenRange> PromptAnalysis::SelectRanges(int token_budget, int first
   const int required_token_count = CountRequiredTokens(*prompt_);
   if (required_token_count > token_budget / 2) return {};
   std::vector<TokenRange> ranges;
+  if (const auto& search = prompt_->digest_search) {
+    if (GetFirstTurnTokenCount() <= token_budget) return {};
+    ranges = search->digest.SelectRanges(token_budget - CountTokensOutsideDigest(*prompt_));
+    return ranges.size() > 1 ? ranges : std::vector<TokenRange>();
+  }
   std::vector<bool> is_read(prompt_->sentences.size());
   size_t first_new_index = 0;
   for (size_t index = 0; index < prompt_->searches.size(); ++index) {
@@ -172,7 +195,8 @@ std::vector<SourcePassage> PromptAnalysis::ListSources(int max_count) const {
   std::vector<SourcePassage> sources;
   if (prompt_->searches.empty() || GetSelectability() == Selectability::kNoQuestion ||
       GetSelectability() == Selectability::kWholeDocumentRequest ||
-      GetSelectability() == Selectability::kNeedsEveryWord) {
+      GetSelectability() == Selectability::kNeedsEveryWord ||
+      (IsDigestSelected() && !prompt_->digest_search->has_sources)) {
     return sources;
   }
   std::vector<double> relevances = prompt_->searches.back().ranking.relevances;

@@ -85,6 +85,9 @@ class PromptAnalysis {
   // Turns before `first_turn` keep their messages and get no passages. That turn gets the whole
   // budget.
   //
+  // A digest replaces all documents where they stand, for any `first_turn`. Its budget includes its
+  // note, and excludes the turns after the last document.
+  //
   // Returns no range if the prompt is not kSelectable, if nothing would be dropped, if the text
   // that is always kept takes over half of `token_budget`, or if a section that the last request
   // names does not fit.

@@ -116,7 +116,8 @@ std::optional<RequestRanking> RankSentences(const SentenceEncoder& encoder,
       if (!IsAttachmentLabel(label)) ranking.is_in_named_section[index] = true;
     }
   }
-  const bool searches_request = !named_indices.empty() || ranker.IsEnglishQuery(encoder, request);
+  const bool searches_request = !named_indices.empty() || GetMainQuery(queries).is_known_english ||
+                                ranker.IsEnglishQuery(encoder, request);
   ranking.uses_only_headings = !searches_request;
   ranking.relevances =
       MixRelevances(searches_request ? ranker.ComputeRelevances(queries) : SentenceScores(),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cctype>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/shared_snapshot.h"
 #include "selection/analyzed_prompt.h"
+#include "selection/digest/digest_ranking.h"
 #include "selection/document_sentences.h"
 #include "selection/embedding_cache.h"
 #include "selection/encoder_gate.h"
@@ -28,6 +30,11 @@ constexpr std::string_view kGapMarker = " [...]\n";
 constexpr std::string_view kExcerptNote =
     "\n\n(These are only excerpts. If something is not in them, say \"not in these excerpts\", "
     "never that the document lacks it.)";
+// journal/digests.md compares other wordings.
+constexpr std::string_view kDigestNote =
+    "\n\n(These excerpts have the key terms, whose exact figures and periods matter. Do not "
+    "comment on what they omit, unless the request names something that they do not show: then say "
+    "\"not in these excerpts\", never that the document lacks it.)";
 // A longer prompt is embedded only once it is known to need that, which then adds a small share.
 constexpr size_t kMaxEagerEmbeddingTokenCount = 32768;
 constexpr size_t kMaxExpandedTurnCount = 4;  // Earlier turns use only cached expansions.
@@ -41,17 +48,28 @@ bool NeedsEveryRecord(const DecodedPrompt& prompt, std::span<const UserTurn> tur
   return false;
 }
 
+bool IsDigestAllowed(const TurnQuestion& question, const RoutingOptions& routing) {
+  return routing.allows_digests && question.scope != RequestScope::kPassages &&
+         question.whole_document_kind && NeedsDigest(*question.whole_document_kind);
+}
+
 Selectability DecideSelectability(std::span<const UserTurn> turns,
                                   std::span<const TurnQuestion> questions,
                                   const RoutingOptions& routing, bool needs_every_record) {
   const TurnQuestion& question = questions.back();
   if (question.queries.empty()) return Selectability::kNoQuestion;
-  if (question.scope == RequestScope::kWholeDocument) return Selectability::kWholeDocumentRequest;
+  const bool allows_digest = IsDigestAllowed(question, routing);
+  if (question.scope == RequestScope::kWholeDocument && !allows_digest) {
+    return question.whole_document_kind == RequestKind::kEveryWord
+               ? Selectability::kNeedsEveryWord
+               : Selectability::kWholeDocumentRequest;
+  }
   if (std::ranges::any_of(questions, &TurnQuestion::has_unbounded_pasted_text))
     return Selectability::kPastedText;
   if (routing.forces_passages) return Selectability::kSelectable;
   if (!routing.classify_requests) return Selectability::kNoProbe;
-  if (question.scope == RequestScope::kUncertain) return Selectability::kUncertainScope;
+  if (question.scope == RequestScope::kUncertain && !allows_digest)
+    return Selectability::kUncertainScope;
   const UserTurn& turn = turns.back();
   if (needs_every_record) return Selectability::kRecordList;
   return turn.has_uncertain_question || MayInstructWholeDocumentTask(turn.system_text, routing)
@@ -152,6 +170,12 @@ struct Selector::State {
     return texts ? texts->front() : "";
   }
 
+  // Sets the digest of `result`, which has its searches for passages. `ranker` indexes `documents`.
+  Selectability SearchDigest(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
+                             std::span<const TurnQuestion> questions,
+                             const DocumentSentences& documents, PassageEmbeddingSpan embeddings,
+                             const SentenceRanker& ranker, AnalyzedPrompt& result) const;
+
   // Fills the sentences and searches of `result`.
   Selectability SearchTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
                             DocumentSentences documents, const std::string& cache_scope,
@@ -170,6 +194,54 @@ struct Selector::State {
   EmbeddingDistributor distribute_job;
 };
 
+Selectability Selector::State::SearchDigest(
+    const DecodedPrompt& prompt, std::span<const UserTurn> turns,
+    std::span<const TurnQuestion> questions, const DocumentSentences& documents,
+    PassageEmbeddingSpan embeddings, const SentenceRanker& ranker, AnalyzedPrompt& result) const {
+  const RequestKind kind = questions.back().whole_document_kind.value_or(RequestKind::kSummary);
+  const bool is_search = kind == RequestKind::kExhaustiveQuestion;
+  const size_t document_turn_index =
+      std::ranges::find(documents.turn_end_indices, documents.sentences.size()) -
+      documents.turn_end_indices.begin();
+  // "Make it shorter" gets the digest of the request that it continues, which is cached.
+  size_t index = turns.size() - 1;
+  while (!is_search && index > document_turn_index && questions[index].is_continuation &&
+         !questions[index - 1].queries.empty()) {
+    --index;
+  }
+  const TurnSearch* passage_search =
+      !result.searches.empty() && result.searches.back().end_position == turns.back().end_position
+          ? &result.searches.back()
+          : nullptr;
+  const std::optional<RequestRanking> ranking =
+      is_search && passage_search != nullptr
+          ? passage_search->ranking
+          : RankSentences(*encoder, ranker, documents.sentences, questions[index].queries, {});
+  // The other kinds need no word of the request.
+  if ((is_search || kind == RequestKind::kChecklistReview) &&
+      (!ranking || ranking->uses_only_headings)) {
+    return passage_search != nullptr ? Selectability::kUntranslatedRequest
+                                     : Selectability::kUnfamiliarText;
+  }
+  const SentenceScores values =
+      RankDigestSentences(*encoder, ranker, documents.sentences, embeddings,
+                          {kind, turns[index].request, ranking ? &*ranking : nullptr});
+  const UserTurn& document_turn = turns[document_turn_index];
+  TurnSearch search{.passage_position = document_turn.passage_position,
+                    .end_position = document_turn.end_position,
+                    .kind = kind,
+                    .ranking_identity = IdentifyRanking(nullptr)};
+  if (turns.size() > 1 && documents.turn_end_indices[turns.size() - 2] > 0)
+    search.conditions.push_back(RequestCondition::kFollowUp);
+  result.digest_search = {
+      .digest = Digest(prompt, documents, values, kind == RequestKind::kChecklistReview,
+                       static_cast<int>(result.gap_tokens.size())),
+      .search = std::move(search),
+      .suffix_token_count = prompt.GetTokenCount() - turns.back().end_position,
+      .has_sources = passage_search != nullptr};
+  return Selectability::kSelectable;
+}
+
 Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            std::span<const UserTurn> turns,
                                            DocumentSentences documents,
@@ -177,15 +249,16 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
                                            const RoutingOptions& routing, AnalyzedPrompt& result) {
   // These two need no model, so they run while the probe and the encoder do.
   const bool needs_every_record = routing.checks_record_lists && NeedsEveryRecord(prompt, turns);
-  auto last_ranker = std::make_unique<SentenceRanker>(documents.sentences);
+  SentenceRanker last_ranker(documents.sentences);
   std::vector<TurnQuestion> questions = ReadTurnQuestions(*encoder, routing, turns);
   const auto is_searched = [&](const TurnQuestion& question) {
     return !question.queries.empty() &&
            (selects_for_every_request || question.scope != RequestScope::kWholeDocument);
   };
-  const Selectability selectability =
-      DecideSelectability(turns, questions, routing, needs_every_record);
-  if (std::ranges::none_of(questions, is_searched)) return selectability;
+  Selectability selectability = DecideSelectability(turns, questions, routing, needs_every_record);
+  const bool needs_digest =
+      selectability == Selectability::kSelectable && IsDigestAllowed(questions.back(), routing);
+  if (!needs_digest && std::ranges::none_of(questions, is_searched)) return selectability;
 
   const auto is_recent = [&](size_t index) {
     return index + kMaxExpandedTurnCount >= turns.size();
@@ -202,27 +275,31 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
   const PassageEmbeddings embeddings = GetEmbeddings(cache_scope, documents, routing.limits);
   if (std::ranges::count(embeddings, nullptr) > 0) return Selectability::kInterrupted;
   std::vector<Expansion> turn_expansions = pending_expansions.get();
+  last_ranker.SetEmbeddings(embeddings);
   std::vector<TurnSearch> searches;
   // A turn's search sees no later document, so that later turns do not change its result.
-  std::unique_ptr<SentenceRanker> ranker;
+  std::optional<SentenceRanker> earlier_ranker;
   for (size_t index = 0; index < turns.size(); ++index) {
     const size_t count = documents.turn_end_indices[index];
     if (count == 0 || !is_searched(questions[index])) continue;
     const auto sentences = std::span(documents.sentences).first(count);
-    if (searches.empty() || searches.back().GetSentenceCount() != count) {
-      ranker = count == documents.sentences.size() ? std::exchange(last_ranker, nullptr)
-                                                   : std::make_unique<SentenceRanker>(sentences);
-      ranker->SetEmbeddings(std::span(embeddings).first(count));
-    }
+    const bool has_later_document = count < documents.sentences.size();
+    if (has_later_document && (searches.empty() || searches.back().GetSentenceCount() != count))
+      earlier_ranker.emplace(sentences).SetEmbeddings(std::span(embeddings).first(count));
+    const SentenceRanker& ranker = has_later_document ? *earlier_ranker : last_ranker;
     std::vector<RequestCondition> conditions;
     if (index > 0 && documents.turn_end_indices[index - 1] > 0)
       conditions.push_back(RequestCondition::kFollowUp);
     std::vector<Query>& queries = questions[index].queries;
     if (const std::string& request = GetMainQuery(queries).text;
-        !ranker->IsEnglishQuery(*encoder, request)) {
+        !ranker.IsEnglishQuery(*encoder, request)) {
       const std::string translation =
           TranslateRequest(cache_scope, request, is_recent(index), routing);
-      if (!translation.empty()) {
+      // A rare English word, such as "subrogation", is its own translation.
+      if (!translation.empty() && ListWords(translation) == ListWords(request) &&
+          std::ranges::all_of(request, [](char byte) { return isascii(byte) != 0; })) {
+        for (Query& query : queries) query.is_known_english = true;
+      } else if (!translation.empty()) {
         conditions.push_back(RequestCondition::kTranslated);
         queries = {EmbedRequest(*encoder, translation)};
         turn_expansions[index] =
@@ -230,20 +307,23 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
       }
     }
     auto ranking =
-        RankSentences(*encoder, *ranker, sentences, queries, turn_expansions[index].headings);
+        RankSentences(*encoder, ranker, sentences, queries, turn_expansions[index].headings);
     if (!ranking) return Selectability::kUnfamiliarText;
     searches.push_back({*std::move(ranking), turns[index].passage_position,
                         turns[index].end_position, questions[index].kind,
                         turn_expansions[index].ranking, std::move(conditions)});
   }
 
-  result.sentences = std::move(documents.prompt_sentences);
   result.searches = std::move(searches);
-  // The draft model names a wrong clause for a fifth of such requests, and no score covers them.
-  if (selectability == Selectability::kSelectable &&
-      result.searches.back().ranking.uses_only_headings) {
-    return Selectability::kUntranslatedRequest;
+  if (needs_digest) {
+    selectability =
+        SearchDigest(prompt, turns, questions, documents, embeddings, last_ranker, result);
+  } else if (selectability == Selectability::kSelectable &&
+             result.searches.back().ranking.uses_only_headings) {
+    // The draft model names a wrong clause for a fifth of such requests, and no score covers them.
+    selectability = Selectability::kUntranslatedRequest;
   }
+  result.sentences = std::move(documents.prompt_sentences);
   return selectability;
 }
 
@@ -316,11 +396,12 @@ PromptAnalysis Selector::AnalyzePrompt(const Tokenizer& tokenizer, std::span<con
   const std::vector<UserTurn> turns = ListUserTurns(decoded, messages, routing.classify_lines);
   auto documents = SplitDocuments(decoded, turns);
   AnalyzedPrompt result{.token_count = decoded.GetTokenCount(),
-                        .gap_tokens = tokenizer.EncodeText(kGapMarker).value(),
-                        .note_tokens = tokenizer.EncodeText(kExcerptNote).value()};
+                        .gap_tokens = tokenizer.EncodeText(kGapMarker).value()};
   result.selectability = documents ? state_->SearchTurns(decoded, turns, *std::move(documents),
                                                          cache_scope, routing, result)
                                    : documents.error();
+  result.note_tokens =
+      tokenizer.EncodeText(result.digest_search ? kDigestNote : kExcerptNote).value();
   return PromptAnalysis(std::make_shared<const AnalyzedPrompt>(std::move(result)));
 }
 

@@ -195,6 +195,16 @@ TEST_F(SelectorTest, SelectsForAnotherLanguageOnlyWithATranslation) {
   EXPECT_NE(ClassifyMessage(text), Selectability::kSelectable);
 }
 
+TEST_F(SelectorTest, RareEnglishWordThatIsItsOwnTranslationIsSelected) {
+  const std::string text = lease_ + "\n\nQuestion: subrogation?";
+  EXPECT_NE(ClassifyMessage(text), Selectability::kSelectable);
+  routing_.translate_request = [](std::string_view) { return "Subrogation"; };
+  const PromptAnalysis analysis = AnalyzeChat({{"user", text}});
+  EXPECT_TRUE(
+      analysis.CheckStepScore({.prompt_token_count = 50000, .ranking = RankingIdentity()}, 1))
+      << "it needs no score for translated requests";
+}
+
 TEST_F(SelectorTest, SelectsFromPromptWithoutTemplate) {
   prompt_ = tokenizer_.EncodeText(lease_ + kDepositQuestion + "\nAnswer:").value();
   const PromptAnalysis analysis = selector_->AnalyzePrompt(tokenizer_, prompt_, {}, "", routing_);

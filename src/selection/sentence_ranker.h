@@ -14,6 +14,7 @@ struct Query {
   double weight = 1;
   // That of `text` and then, if it has several sentences, that of each.
   std::vector<QueryEmbedding> embeddings;
+  bool is_known_english = false;  // Otherwise, SentenceRanker::IsEnglishQuery decides.
 };
 
 // Adds weight * scores to `sums`, which is resized to match.

@@ -223,6 +223,7 @@ void AppendSentences(std::span<const Word> words, std::vector<Sentence>& sentenc
     sentence.text.append(word.text) += ' ';
     if (!word.heading_label) continue;
     sentence.heading_labels.push_back(*word.heading_label);
+    sentence.heading_words.push_back(word.source);
     if (!word.continues_deletion) sentence.heading = FindHeadingText({&word, &words.back() + 1});
   }
   sentence.text.pop_back();

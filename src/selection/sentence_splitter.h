@@ -18,7 +18,8 @@ struct Sentence {
   std::string text;
   int text_offset = 0;  // In the texts of its document's sentences, joined by spaces.
   Boundary boundary = Boundary::kSentence;
-  std::vector<std::string> heading_labels;  // See section_labels.h.
+  std::vector<std::string> heading_labels;      // See section_labels.h.
+  std::vector<std::string_view> heading_words;  // The first word of each of those headings.
   // The part of `source` with its last heading's number, and its title if that is short.
   std::string_view heading;
 };

@@ -77,7 +77,8 @@ std::vector<RequestClass> ClassifyTurns(std::span<const std::string> requests,
     }
     // A digest is no safer than passages for a request with a sentence that needs every word.
     if (result.scope == RequestScope::kPassages ||
-        (routing.allows_digests && result.scope == RequestScope::kUncertain)) {
+        (routing.allows_digests && result.scope == RequestScope::kUncertain &&
+         result.whole_document_kind)) {
       for (const RequestClass& part : ClassifyWholeDocumentSentences(requests[index], routing)) {
         result.scope = RequestScope::kUncertain;
         if (part.whole_document_kind == RequestKind::kEveryWord)

@@ -147,6 +147,7 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   const auto flex_pause = options.is_flex ? nullptr : PauseFlexTasks(services.cluster);
   RoutingOptions routing = BuildRoutingOptions(context);
   routing.forces_passages = options.forces_passages;
+  routing.allows_digests = std::ranges::any_of(steps, &SelectionStep::is_digest);
   routing.limits = options.limits;
   const PromptAnalysis analysis = (*selector)->AnalyzePrompt(
       services.tokenizer, prompt, options.messages, context.principal.GetEmbeddingScope(), routing);
@@ -162,7 +163,12 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   const TokenInsertion excerpt_note =
       options.has_schema ? TokenInsertion() : analysis.GetExcerptNote();
   std::vector<std::string> obstacles;
+  const auto is_suitable = [&](const SelectionStep& step) {
+    return step.is_digest == analysis.IsDigestSelected();
+  };
+  const bool has_suitable_step = std::ranges::any_of(steps, is_suitable);
   for (const SelectionStep& step : steps) {
+    if (has_suitable_step && !is_suitable(step)) continue;
     const Result<double> max_score =
         analysis.CheckStepScore(step, selection_floor, options.has_schema);
     if (!max_score) {

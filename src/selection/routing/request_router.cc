@@ -28,6 +28,8 @@ constexpr int64_t kIdleMemoryBytes = int64_t{16} << 20;
 // A false negative can drop the user's words, and a false positive costs only time.
 constexpr double kPastedTextThreshold = -1;
 constexpr double kEveryWordThreshold = 0;
+constexpr size_t kRequestEndByteCount = 300;
+constexpr size_t kMaxDigestRequestByteCount = 4000;  // A longer one would take half of a digest.
 
 using Logits = std::vector<double>;  // One for each head. Empty if the text could not be processed.
 
@@ -106,6 +108,8 @@ struct RequestRouter::State {
   std::vector<Logits> GetLogits(ModelTaskKind kind, const LinearProbe& probe,
                                 const std::string& cache_scope,
                                 std::span<const std::string_view> texts);
+  RequestClass ClassifyLongRequest(const RoutingProbe& probe, const std::string& cache_scope,
+                                   const std::string& request);
   std::string TranslateRequest(std::string_view request);
 
   template <typename Function>
@@ -216,6 +220,23 @@ std::vector<Logits> RequestRouter::State::GetLogits(ModelTaskKind kind, const Li
   return logits;
 }
 
+// The ends of a long checklist show its kind, but not that passages would suffice.
+RequestClass RequestRouter::State::ClassifyLongRequest(const RoutingProbe& probe,
+                                                       const std::string& cache_scope,
+                                                       const std::string& request) {
+  if (request.size() <= 2 * kRequestEndByteCount || request.size() > kMaxDigestRequestByteCount ||
+      probe.request_probe.heads.size() == kRequestHeadCount)
+    return {};
+  const std::string ends = request.substr(0, kRequestEndByteCount) + " ... " +
+                           request.substr(request.size() - kRequestEndByteCount);
+  const std::vector<std::string_view> texts = {ends};
+  const RequestClass result = ConvertRequestLogits(
+      GetLogits(ModelTaskKind::kRequestProbe, probe.request_probe, cache_scope, texts).front(),
+      probe.request_probe.threshold);
+  return {.refers_to_pasted_text = result.refers_to_pasted_text,
+          .whole_document_kind = result.whole_document_kind};
+}
+
 // Each token is a task of its own, so that other requests' probes run between them.
 std::string RequestRouter::State::TranslateRequest(std::string_view request) {
   const std::scoped_lock lock(translation_mutex);
@@ -274,8 +295,11 @@ RoutingOptions RequestRouter::BuildRoutingOptions(const std::shared_ptr<const Ro
         state_->GetLogits(ModelTaskKind::kRequestProbe, probe->request_probe, cache_scope,
                           std::vector<std::string_view>(texts.begin(), texts.end()));
     std::vector<RequestClass> classes(texts.size());
-    for (size_t index = 0; index < classes.size(); ++index)
+    for (size_t index = 0; index < classes.size(); ++index) {
       classes[index] = ConvertRequestLogits(logits[index], probe->request_probe.threshold);
+      if (logits[index].empty())
+        classes[index] = state_->ClassifyLongRequest(*probe, cache_scope, texts[index]);
+    }
     return classes;
   };
   // A translation that has lost the topic, such as "What is a contract?", is not about passages.

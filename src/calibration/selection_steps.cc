@@ -166,10 +166,13 @@ void SetWholeDocumentScore(std::span<const DocumentScores> whole, CalibrationTab
 }
 
 void StoreSelectionStep(SelectionStep step, CalibrationTable& table) {
+  const auto get_key = [](const SelectionStep& other) {
+    return std::pair(other.is_digest, other.share);
+  };
   std::erase_if(table.selection_steps,
-                [&](const SelectionStep& other) { return other.share == step.share; });
+                [&](const SelectionStep& other) { return get_key(other) == get_key(step); });
   table.selection_steps.push_back(std::move(step));
-  std::ranges::sort(table.selection_steps, {}, &SelectionStep::share);
+  std::ranges::sort(table.selection_steps, {}, get_key);
 }
 
 Result<std::optional<CalibrationTable>> AddAnswerScores(const Model& model, QuestionScorer& scorer,

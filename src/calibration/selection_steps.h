@@ -51,7 +51,7 @@ std::optional<double> ComputeConditionScore(std::span<const DocumentScores> whol
 // Sets the table's `question_count` and `whole_document_score`.
 void SetWholeDocumentScore(std::span<const DocumentScores> whole, CalibrationTable& table);
 
-// Inserts `step` in the order of shares, and removes any other step of its share.
+// Inserts `step` in the table's order, and removes any other step of its kind and share.
 void StoreSelectionStep(SelectionStep step, CalibrationTable& table);
 
 // The selector has `selects_for_every_request`.

@@ -25,7 +25,7 @@ Json DescribeSliceBytes(const ModelShape& shape, const CompressionSettings& comp
   const ChunkSize later = compute_size(ContextKind::kSummary, length, length);
   const ChunkSize halo = compute_size(ContextKind::kHalo, length, compression.halo_token_count);
   // In a third of the pairs the sender is the first slice, and in a third it sends its halo.
-  const auto average = [&](int64_t ChunkSize::* kind) {
+  const auto average = [&](int64_t ChunkSize::*kind) {
     return later.*kind * kSliceTokenCount / length + (first.*kind - later.*kind + halo.*kind) / 3;
   };
   return {{"retrieval", average(&ChunkSize::retrieval_bytes)},
@@ -88,25 +88,29 @@ std::string FormatAnswerScores(const CalibrationTable& table) {
   for (const SelectionStep& step : table.selection_steps) {
     text += fmt::format(
         "\n{} reads {} of {} tokens with {}, and keeps {:.1f}% of the score.\n"
-        "task             questions  whole document  passages    kept\n",
+        "task                questions  whole document {:>9}    kept\n",
         step.name, CountKeptTokens(step, 0), step.prompt_token_count, step.compression_name,
-        100 * step.score);
+        100 * step.score, step.is_digest ? "digest" : "passages");
     for (const TaskScore& task : step.tasks) {
-      text += fmt::format("{:<16} {:>9} {:>14.1f}% {:>8.1f}% {:>6.1f}%\n", task.task,
+      text += fmt::format("{:<19} {:>9} {:>14.1f}% {:>8.1f}% {:>6.1f}%\n", task.task,
                           task.question_count, 100 * task.whole_document_score, 100 * task.score,
                           100 * ComputeKeptScore(task));
     }
-    if (step.ranking && step.ranking->version != kRankingVersion) {
+    if (step.ranking && step.ranking->version != GetCurrentRankingVersion(step)) {
       text += "It is not used, because it was scored with the ranking of another release.\n";
     } else if (step.ranking) {
       text += fmt::format("It applies to at most {} tokens of documents, {} a draft model.\n",
-                          GetDocumentTokenLimit(step),
+                          GetMainScoreTokenLimit(step),
                           step.ranking->uses_draft_model ? "with" : "without");
     }
     if (step.seven_bit_score)
       text += fmt::format("With 7-bit passages it keeps {:.1f}%.\n", 100 * *step.seven_bit_score);
     for (const auto& [condition, score] : step.condition_scores)
       text += fmt::format("On {} requests it keeps {:.1f}%.\n", condition, 100 * score);
+    if (step.max_long_prompt_token_count > 0) {
+      text +=
+          fmt::format("A long document has at most {} tokens.\n", step.max_long_prompt_token_count);
+    }
   }
   return text;
 }
@@ -121,11 +125,13 @@ Json DescribeCalibrationTable(const ModelShape& shape, const CalibrationTable& t
   int64_t value_count = 0;
   for (int layer = 0; layer < shape.layer_count; ++layer) value_count += 2 * shape.GetKvSize(layer);
   Json selection_steps = Json::array();
+  Json digest_steps = Json::array();
   for (const SelectionStep& step : table.selection_steps)
-    selection_steps.push_back(EncodeSelectionStep(step));
+    (step.is_digest ? digest_steps : selection_steps).push_back(EncodeSelectionStep(step));
   return {{"fp16_slice_bytes", 2 * value_count * kSliceTokenCount},
           {"steps", std::move(steps)},
-          {"selection_steps", std::move(selection_steps)}};
+          {"selection_steps", std::move(selection_steps)},
+          {"digest_steps", std::move(digest_steps)}};
 }
 
 std::string FormatCalibrationReport(const ModelShape& shape, const CalibrationTable& table) {

@@ -148,7 +148,9 @@ Result<std::vector<std::string>> ListStepNames(const EvaluationInputs& inputs) {
     fmt::print(stderr, "{} has no questions.jsonl, so only quotations are evaluated\n",
                inputs.options.measurement.documents_directory);
   } else {
-    for (const SelectionStep& step : inputs.table.selection_steps) names.push_back(step.name);
+    for (const SelectionStep& step : inputs.table.selection_steps) {
+      if (!step.is_digest) names.push_back(step.name);
+    }
     names.emplace_back(kRepetitionName);
   }
   for (const std::string& name : inputs.options.step_names) {

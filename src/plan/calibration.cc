@@ -126,17 +126,26 @@ int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int docum
                          document_count * kMaxKeptTokenCount)}));
 }
 
-int GetDocumentTokenLimit(const SelectionStep& step) {
+int GetMainScoreTokenLimit(const SelectionStep& step) {
   return static_cast<int>(std::clamp<int64_t>(int64_t{4} * step.prompt_token_count / 3,
                                               step.max_prompt_token_count,
                                               std::numeric_limits<int>::max()));
+}
+
+int GetDocumentTokenLimit(const SelectionStep& step) {
+  return std::max(GetMainScoreTokenLimit(step), step.max_long_prompt_token_count);
+}
+
+int GetCurrentRankingVersion(const SelectionStep& step) {
+  return step.is_digest ? kDigestVersion : kRankingVersion;
 }
 
 bool IsScoredWithRanking(const SelectionStep& step, const RankingIdentity& ranking) {
   const auto is_match = [](const std::string& left_hash, const std::string& right_hash) {
     return left_hash.empty() || right_hash.empty() || left_hash == right_hash;
   };
-  return !step.ranking || (step.ranking->version == ranking.version &&
+  const int version = step.is_digest ? kDigestVersion : ranking.version;
+  return !step.ranking || (step.ranking->version == version &&
                            step.ranking->uses_draft_model == ranking.uses_draft_model &&
                            is_match(step.ranking->encoder_hash, ranking.encoder_hash) &&
                            is_match(step.ranking->draft_model_hash, ranking.draft_model_hash));

@@ -63,6 +63,8 @@ struct TaskScore {
 
 // Raise it with any change to the passages that a request gets, and score the shipped steps again.
 inline constexpr int kRankingVersion = 1;
+// The same for digests, whose steps have it as their ranking's version.
+inline constexpr int kDigestVersion = 1;
 
 // What ranks a document's sentences. An empty hash is unknown.
 struct RankingIdentity {
@@ -88,11 +90,13 @@ struct SelectionStep {
   int max_prompt_token_count = 0;  // Of the longest prompt that was scored. 0 if unknown.
   // The ranking that was scored. Only a borrowed step, whose score is no measurement, has none.
   std::optional<RankingIdentity> ranking;
-  // By the name of a RequestCondition, the same measure on requests under that condition. It is of
-  // 7-bit passages if the step has a seven_bit_score.
+  // The same measure on requests under certain conditions, by their names; see step_scores.cc. It
+  // is of 7-bit passages if the step has a seven_bit_score.
   std::map<std::string, double> condition_scores;
   // It serves only requests about a whole document, and the other steps only those about passages.
   bool is_digest = false;
+  // Of the longest prompt that the "long-document" conditions were scored on, or 0.
+  int max_long_prompt_token_count = 0;
 };
 
 struct CalibrationTable {
@@ -103,7 +107,8 @@ struct CalibrationTable {
   int hidden_size = 0;              // 0 in format version 1.
   std::vector<double> head_scores;  // Indexed as CompressionSettings::heads.
   std::vector<CalibratedSettings> compression_steps;
-  std::vector<SelectionStep> selection_steps;  // In ascending order of share.
+  // The steps for passages, then those for digests, each in ascending order of share.
+  std::vector<SelectionStep> selection_steps;
   // The model's mean score on `question_count` labelled questions, from whole documents with exact
   // attention. It is unmeasured if question_count is 0.
   int question_count = 0;
@@ -149,9 +154,15 @@ std::optional<double> LookUpAccuracy(const CalibratedSettings& settings, int sli
 // journal/passages-of-long-documents.md.
 int CountKeptTokens(const SelectionStep& step, int prompt_token_count, int document_count = 1);
 
-// Returns the most tokens of documents, all together, that the step's score applies to: those of
-// the longest scored prompt, or a third more than the mean if that is more.
+// Returns the most tokens of documents, all together, that step.score applies to: those of the
+// longest scored prompt, or a third more than the mean if that is more.
+int GetMainScoreTokenLimit(const SelectionStep& step);
+
+// Returns the most tokens of documents that any score of the step applies to.
 int GetDocumentTokenLimit(const SelectionStep& step);
+
+// Returns kDigestVersion or kRankingVersion.
+int GetCurrentRankingVersion(const SelectionStep& step);
 
 // Returns true if the step's score applies to passages from `ranking`. An unknown hash matches any.
 bool IsScoredWithRanking(const SelectionStep& step, const RankingIdentity& ranking);

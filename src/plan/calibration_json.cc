@@ -22,6 +22,11 @@ using Json = nlohmann::ordered_json;
 constexpr int kFormatVersion = 4;
 constexpr const char* kCompressionStepsKey = "ladder";
 
+// Release 0.3 would select passages with a digest's step, so those have a key that it ignores.
+const char* GetSelectionStepsKey(bool is_digest) {
+  return is_digest ? "digest_steps" : "selection_steps";
+}
+
 double GetShare(const JsonFields& fields, const std::string& key) {
   const double share = fields.Get<double>(key);
   if (share < 0 || share > 1) fields.Reject(key, "must be in [0, 1]");
@@ -51,15 +56,18 @@ AccuracyMeasurement DecodeMeasurement(const JsonFields& fields) {
           .lookup_loss_upper_bound = fields.Get("lookup_loss_upper_bound", 1.0)};
 }
 
-SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTable& table) {
+SelectionStep DecodeSelectionStep(const JsonFields& fields, bool is_digest,
+                                  const CalibrationTable& table) {
   SelectionStep step{.name = fields.Get<std::string>("name"),
                      .share = GetShare(fields, "share"),
                      .prompt_token_count = fields.Get<int>("prompt_token_count"),
                      .compression_name = fields.Get<std::string>("compression_name"),
-                     .score = GetShare(fields, "score")};
+                     .score = GetShare(fields, "score"),
+                     .is_digest = is_digest};
   if (fields.Contains("seven_bit_score"))
     step.seven_bit_score = GetShare(fields, "seven_bit_score");
   step.max_prompt_token_count = fields.Get("max_prompt_token_count", 0);
+  step.max_long_prompt_token_count = fields.Get("max_long_prompt_token_count", 0);
   if (fields.Contains("ranking")) {
     const JsonFields ranking = fields.GetObject("ranking");
     step.ranking = {.version = ranking.Get<int>("version"),
@@ -72,7 +80,9 @@ SelectionStep DecodeSelectionStep(const JsonFields& fields, const CalibrationTab
       step.condition_scores[condition.Get<std::string>("condition")] = GetShare(condition, "score");
   }
   if (step.prompt_token_count <= 0) fields.Reject("prompt_token_count", "must be positive");
-  if (step.share <= (table.selection_steps.empty() ? 0 : table.selection_steps.back().share)) {
+  const std::vector<SelectionStep>& steps = table.selection_steps;
+  if (step.share <=
+      (steps.empty() || steps.back().is_digest != is_digest ? 0 : steps.back().share)) {
     fields.Reject("share", "must be positive and exceed the previous step's");
   }
   if (step.compression_name != "lossless" &&
@@ -99,7 +109,7 @@ void InferRankings(int format_version, CalibrationTable& table) {
   for (SelectionStep& step : table.selection_steps) {
     if (step.ranking) continue;
     const bool is_outdated = (format_version < 4 && table.question_count > 0) ||
-                             (has_drafting_step && !has_drafting_task(step));
+                             (has_drafting_step && !step.is_digest && !has_drafting_task(step));
     step.ranking = GetDefaultRanking(table);
     step.ranking->version = is_outdated ? 0 : 1;
   }
@@ -156,10 +166,10 @@ Result<CalibrationTable> DecodeTable(const nlohmann::json& json) {
   for (const JsonFields& step : fields.GetObjects(kCompressionStepsKey)) {
     table.compression_steps.push_back(DecodeStep(step, table.head_scores.size()));
   }
-  if (fields.Contains("selection_steps")) {
-    for (const JsonFields& step : fields.GetObjects("selection_steps")) {
-      table.selection_steps.push_back(DecodeSelectionStep(step, table));
-    }
+  for (const bool is_digest : {false, true}) {
+    if (!fields.Contains(GetSelectionStepsKey(is_digest))) continue;
+    for (const JsonFields& step : fields.GetObjects(GetSelectionStepsKey(is_digest)))
+      table.selection_steps.push_back(DecodeSelectionStep(step, is_digest, table));
   }
   table.question_count = fields.Get("question_count", 0);
   if (table.question_count > 0)
@@ -218,6 +228,8 @@ Json EncodeSelectionStep(const SelectionStep& step) {
                {"tasks", tasks}};
   if (step.seven_bit_score) json["seven_bit_score"] = *step.seven_bit_score;
   if (step.max_prompt_token_count > 0) json["max_prompt_token_count"] = step.max_prompt_token_count;
+  if (step.max_long_prompt_token_count > 0)
+    json["max_long_prompt_token_count"] = step.max_long_prompt_token_count;
   if (step.ranking) {
     json["ranking"] = {{"version", step.ranking->version},
                        {"encoder_hash", step.ranking->encoder_hash},
@@ -240,7 +252,7 @@ std::string FormatCalibrationTable(const CalibrationTable& table) {
     json[kCompressionStepsKey].push_back(EncodeStep(step));
   }
   for (const SelectionStep& step : table.selection_steps) {
-    json["selection_steps"].push_back(EncodeSelectionStep(step));
+    json[GetSelectionStepsKey(step.is_digest)].push_back(EncodeSelectionStep(step));
   }
   if (table.question_count > 0) {
     json["question_count"] = table.question_count;

@@ -167,12 +167,32 @@ TEST(CalibrationTest, EarlierStepOfTheSampleContractsCoversTheLongestOfThem) {
   EXPECT_EQ(get_limit(99, 30, 0), 8000);
 }
 
+TEST(CalibrationTest, DigestStepsAreStoredApartFromTheStepsThatEarlierReleasesRead) {
+  CalibrationTable table = MakeTable();
+  const size_t passage_step_count = table.selection_steps.size();
+  SelectionStep digest_step = table.selection_steps.front();
+  digest_step.name = "digest";
+  digest_step.is_digest = true;
+  digest_step.max_long_prompt_token_count = 90000;
+  table.selection_steps.push_back(digest_step);
+  const std::string text = FormatCalibrationTable(table);
+  const auto json = nlohmann::json::parse(text);
+  EXPECT_EQ(json["format_version"], 4);
+  EXPECT_EQ(json["selection_steps"].size(), passage_step_count);
+  const std::vector<SelectionStep> steps = ParseCalibrationTable(text).value().selection_steps;
+  ASSERT_EQ(steps.size(), passage_step_count + 1);
+  EXPECT_FALSE(steps.front().is_digest);
+  EXPECT_TRUE(steps.back().is_digest);
+  EXPECT_EQ(GetDocumentTokenLimit(steps.back()), 90000);
+  EXPECT_EQ(GetMainScoreTokenLimit(steps.back()), GetDocumentTokenLimit(steps.front()));
+}
+
 TEST(CalibrationTest, BuiltInStepsNameTheCurrentRankingAndItsModels) {
   for (const CalibrationTable& table : ListBuiltInCalibrationTables()) {
     for (const SelectionStep& step : table.selection_steps) {
       SCOPED_TRACE(table.model_name + " " + step.name);
       const RankingIdentity ranking = step.ranking.value_or(RankingIdentity());
-      EXPECT_EQ(ranking.version, kRankingVersion);
+      EXPECT_EQ(ranking.version, GetCurrentRankingVersion(step));
       EXPECT_NE(ranking.encoder_hash, "");
       EXPECT_EQ(ranking.uses_draft_model, !ranking.draft_model_hash.empty());
     }

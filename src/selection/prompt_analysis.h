@@ -39,6 +39,12 @@ struct SourcePassage {
   int page = 1;      // One more than the number of form feeds before it in its document.
 };
 
+// An empty name needs no score.
+struct RequiredScores {
+  std::string task;        // A TaskScore::task.
+  std::string conditions;  // A key of SelectionStep::condition_scores.
+};
+
 struct AnalyzedPrompt;
 
 // A prompt's sentences, ranked for each of its questions. Immutable and thread-safe. Copies are
@@ -60,11 +66,14 @@ class PromptAnalysis {
   TokenInsertion GetExcerptNote() const;
 
   // Succeeds if `step` was scored under this prompt's conditions: with the ranking of its last
-  // request, on documents of its length, and on that request's kind or RequestCondition, whose own
-  // score must reach `selection_floor`. Returns the score of that condition, or 1 without one. An
-  // error's message is a clause, as from DescribeSelectability.
+  // request, on documents of its length, and on that request's kind and conditions, whose own
+  // scores must reach `selection_floor`. Returns the score of those conditions, or 1 without any.
+  // An error's message is a clause, as from DescribeSelectability.
   Result<double> CheckStepScore(const SelectionStep& step, double selection_floor,
                                 bool has_schema = false) const;
+
+  // Returns the scores of `step` that CheckStepScore needs. The prompt is kSelectable.
+  RequiredScores ListRequiredScores(const SelectionStep& step, bool has_schema = false) const;
 
   // Returns the `token_budget` of SelectRanges under `step`. Follow-ups do not change it.
   int ComputeTokenBudget(const SelectionStep& step) const;

@@ -209,6 +209,34 @@ TEST_F(RequestRankingTest, TranslatedRequestNeedsItsOwnScore) {
   EXPECT_FALSE(analysis.CheckStepScore(step, 0.85, /*has_schema=*/true));
 }
 
+TEST_F(RequestRankingTest, CombinationOfConditionAndKindNeedsItsOwnScore) {
+  kind_ = RequestKind::kLetter;
+  const PromptAnalysis analysis = AnalyzeRequest(BuildLeaseText(), "Кто платит за ремонт крыши?");
+  SelectionStep step{.prompt_token_count = 50000,
+                     .tasks = {{"letter", 12, 0.8, 0.8}},
+                     .ranking = RankingIdentity(),
+                     .condition_scores = {{"translated", 1}}};
+  EXPECT_THAT(analysis.CheckStepScore(step, 0.95).error().message, HasSubstr("translated letter"));
+  step.condition_scores["translated letter"] = 0.96;
+  EXPECT_EQ(analysis.CheckStepScore(step, 0.95).value_or(0), 0.96);
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.97));
+}
+
+TEST_F(RequestRankingTest, LongDocumentNeedsItsOwnScoreAndLength) {
+  const PromptAnalysis analysis = AnalyzeRequest(BuildLeaseText(), "Who pays?");
+  const int token_count = analysis.GetFirstTurnTokenCount();
+  SelectionStep step{.prompt_token_count = token_count / 4,
+                     .ranking = RankingIdentity(),
+                     .condition_scores = {{"multi-document", 1}},
+                     .max_long_prompt_token_count = token_count};
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.95));
+  step.condition_scores["long-document"] = 0.96;
+  EXPECT_EQ(analysis.CheckStepScore(step, 0.95).value_or(0), 0.96);
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.95, /*has_schema=*/true));
+  step.max_long_prompt_token_count = token_count / 2;
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.95));
+}
+
 TEST_F(RequestRankingTest, BudgetOfALongDocumentIsCappedButHoldsALongSystemMessage) {
   const SelectionStep step{.share = 0.25, .prompt_token_count = 12000};
   std::string document = BuildLeaseText();

@@ -1,7 +1,9 @@
-// PromptAnalysis::CheckStepScore: which scores of a calibration table apply to a prompt.
+// Decides which scores of a calibration table apply to a prompt.
+// journal/selection-score-conditions.md has the reasons.
+
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <span>
 
 #include "selection/analyzed_prompt.h"
 #include "selection/prompt_analysis.h"
@@ -9,25 +11,45 @@
 namespace seqsplit {
 namespace {
 
-// Each condition was scored alone, on questions. `conditions` is not empty.
-Result<double> GetConditionScore(const SelectionStep& step, double selection_floor,
-                                 RequestKind kind, std::span<const RequestCondition> conditions) {
-  const std::string name(GetConditionName(conditions.front()));
-  if (conditions.size() > 1 || kind != RequestKind::kQuestion) {
-    return MakeError(
-        ErrorCode::kUnsupported, "no selection step was scored on {} {} requests", name,
-        conditions.size() > 1 ? GetConditionName(conditions[1]) : GetScoredTaskName(kind));
-  }
-  const auto score = step.condition_scores.find(name);
-  if (score == step.condition_scores.end() || score->second < selection_floor) {
-    return MakeError(ErrorCode::kUnsupported,
-                     "{} has no score for {} requests that reaches the selection floor", step.name,
-                     name);
-  }
-  return score->second;
+// The documents together exceed GetMainScoreTokenLimit.
+constexpr std::string_view kLongDocumentName = "long-document";
+constexpr std::string_view kSeveralDocumentsName = "multi-document";
+
+int CountDocumentTokens(const AnalyzedPrompt& prompt) {
+  int token_count = 0;
+  for (const PromptSentence& sentence : prompt.sentences)
+    token_count += sentence.passage.range.GetLength();
+  return token_count;
+}
+
+bool HasSeveralDocuments(const AnalyzedPrompt& prompt) {
+  return prompt.sentences.front().document_heading != prompt.sentences.back().document_heading;
+}
+
+std::unexpected<Error> MakeMissingScoreError(const SelectionStep& step, std::string_view name) {
+  return MakeError(ErrorCode::kUnsupported,
+                   "answers to {} requests from {} have no score that reaches the selection floor",
+                   name, step.is_digest ? "a digest" : "passages");
 }
 
 }  // namespace
+
+// Each combination of conditions has a score of its own. For passages, that is a score of questions
+// unless its name ends with another kind. For a digest, it is of all kinds together, so the kind's
+// own score is needed too.
+RequiredScores PromptAnalysis::ListRequiredScores(const SelectionStep& step,
+                                                  bool has_schema) const {
+  const TurnSearch& search = prompt_->GetLastSearch();
+  const std::string task(GetScoredTaskName(search.kind));
+  std::vector<std::string_view> names;
+  if (CountDocumentTokens(*prompt_) > GetMainScoreTokenLimit(step))
+    names.push_back(HasSeveralDocuments(*prompt_) ? kSeveralDocumentsName : kLongDocumentName);
+  std::ranges::transform(search.conditions, std::back_inserter(names), GetConditionName);
+  if (has_schema) names.push_back(GetConditionName(RequestCondition::kSchema));
+  if (names.empty()) return {.task = task};
+  if (!step.is_digest && !task.empty()) names.push_back(task);
+  return {.task = step.is_digest ? task : "", .conditions = fmt::to_string(fmt::join(names, " "))};
+}
 
 Result<double> PromptAnalysis::CheckStepScore(const SelectionStep& step, double selection_floor,
                                               bool has_schema) const {
@@ -40,31 +62,30 @@ Result<double> PromptAnalysis::CheckStepScore(const SelectionStep& step, double 
                      step.is_digest ? "no selection step for passages reaches the selection floor"
                                     : DescribeSelectability(Selectability::kWholeDocumentRequest));
   }
-  int document_token_count = 0;
-  for (const PromptSentence& sentence : prompt_->sentences)
-    document_token_count += sentence.passage.range.GetLength();
-  if (document_token_count > GetDocumentTokenLimit(step)) {
+  if (const int token_count = CountDocumentTokens(*prompt_);
+      token_count > GetDocumentTokenLimit(step)) {
     return MakeError(kCode, "the documents have {} tokens, and the score of {} covers at most {}",
-                     document_token_count, step.name, GetDocumentTokenLimit(step));
+                     token_count, step.name, GetDocumentTokenLimit(step));
   }
   if (!IsScoredWithRanking(step, search.ranking_identity)) {
     return MakeError(kCode,
                      "{} was not scored with this node's sentence encoder and {} draft model",
                      step.name, search.ranking_identity.uses_draft_model ? "its" : "no");
   }
-  std::vector<RequestCondition> conditions = search.conditions;
-  if (has_schema) conditions.push_back(RequestCondition::kSchema);
   // A borrowed step has no measurement that a condition could void.
-  if (step.ranking && !conditions.empty())
-    return GetConditionScore(step, selection_floor, search.kind, conditions);
-  if (search.kind == RequestKind::kQuestion) return 1;
-  const std::string_view task_name = GetScoredTaskName(search.kind);
-  const auto task = std::ranges::find(step.tasks, task_name, &TaskScore::task);
-  if (task == step.tasks.end() || ComputeKeptScore(*task) < selection_floor) {
-    return MakeError(kCode, "{} has no {} score that reaches the selection floor", step.name,
-                     task_name);
+  const RequiredScores required =
+      step.ranking ? ListRequiredScores(step, has_schema)
+                   : RequiredScores{.task = std::string(GetScoredTaskName(search.kind))};
+  if (!required.task.empty()) {
+    const auto task = std::ranges::find(step.tasks, required.task, &TaskScore::task);
+    if (task == step.tasks.end() || ComputeKeptScore(*task) < selection_floor)
+      return MakeMissingScoreError(step, required.task);
   }
-  return 1;
+  if (required.conditions.empty()) return 1;
+  const auto score = step.condition_scores.find(required.conditions);
+  if (score == step.condition_scores.end() || score->second < selection_floor)
+    return MakeMissingScoreError(step, required.conditions);
+  return score->second;
 }
 
 }  // namespace seqsplit

@@ -1,5 +1,5 @@
 // Writes a model's greedy answers to many requests, from whole documents or from selected text, in
-// shared forward passes. evaluation/README.md describes the files.
+// shared forward passes. tools/evaluation/README.md describes the files.
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -35,7 +35,7 @@ struct Job {
   std::vector<std::string> document_paths;
   std::vector<std::string> turns;  // Requests and answers in alternation, ending with a request.
   double share = 0;                // Of a selection step. 0 reads the whole prompt.
-  bool forces_passages = false;
+  bool is_digest = false;
   std::string compression_name;
   int max_token_count = 0;
 };
@@ -62,7 +62,7 @@ Result<std::vector<Job>> ReadPendingJobs(const Options& options) {
             .document_paths = fields.Get<std::vector<std::string>>("documents"),
             .turns = fields.Get<std::vector<std::string>>("turns"),
             .share = fields.Get("share", 0.0),
-            .forces_passages = fields.Get("forces_passages", false),
+            .is_digest = fields.Get("is_digest", false),
             .compression_name = fields.Get<std::string>("compression", "lossless"),
             .max_token_count = fields.Get<int>("max_tokens")};
     if (job.turns.size() % 2 == 0) fields.Reject("turns", "must have an odd length");
@@ -155,14 +155,21 @@ class AnswerGenerator {
           messages[index].role, chat.message_ranges[index], messages[index].file_ranges, 0));
     }
     RoutingOptions routing = router_.BuildRoutingOptions(table_.routing_probe, "");
-    routing.forces_passages = job.forces_passages;
+    routing.allows_digests = true;
     const PromptAnalysis analysis =
         selector_->AnalyzePrompt(model_->tokenizer, chat.token_ids, located_messages, "", routing);
     result["selectability"] = DescribeSelectability(analysis.GetSelectability());
     const SelectionStep step{
-        .share = job.share, .prompt_token_count = table_.selection_steps.front().prompt_token_count};
+        .share = job.share,
+        .prompt_token_count = table_.selection_steps.front().prompt_token_count,
+        .is_digest = analysis.IsDigestSelected()};
     const std::vector<TokenRange> ranges = analysis.SelectRanges(analysis.ComputeTokenBudget(step));
     if (ranges.empty()) return TokenSequence();
+    const RequiredScores scores = analysis.ListRequiredScores(step);
+    result.update(
+        {{"is_digest", step.is_digest}, {"task", scores.task}, {"conditions", scores.conditions}});
+    // An answer from the other kind of step would enter no score.
+    if (step.is_digest != job.is_digest) return TokenSequence();
     TokenSequence tokens =
         ApplyKeptRanges(chat.token_ids, ranges, analysis.GetGapTokens(), analysis.GetExcerptNote());
     result["prompt"] = model_->tokenizer.DecodeTokens(tokens);
@@ -174,8 +181,8 @@ class AnswerGenerator {
     std::vector<PromptBatch::Prompt> prompts;
     for (const Job& job : jobs) {
       SEQSPLIT_ASSIGN_OR_RETURN(const auto messages, BuildMessages(job));
-      SEQSPLIT_ASSIGN_OR_RETURN(
-          const ChatPrompt chat, model_->tokenizer.BuildChatPrompt(messages, BuildFixedChatOptions()));
+      SEQSPLIT_ASSIGN_OR_RETURN(const ChatPrompt chat, model_->tokenizer.BuildChatPrompt(
+                                                           messages, BuildFixedChatOptions()));
       json result = {{"id", job.id}, {"whole_token_count", chat.token_ids.size()}};
       TokenSequence tokens = chat.token_ids;
       if (job.share > 0) {
@@ -187,7 +194,8 @@ class AnswerGenerator {
         continue;
       }
       results.push_back(std::move(result));
-      prompts.push_back({.tokens = std::move(tokens), .max_answer_token_count = job.max_token_count});
+      prompts.push_back(
+          {.tokens = std::move(tokens), .max_answer_token_count = job.max_token_count});
     }
     if (prompts.empty()) return {};
     SEQSPLIT_ASSIGN_OR_RETURN(const CalibratedSettings settings,

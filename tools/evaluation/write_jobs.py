@@ -42,6 +42,7 @@ def build_job(request: Request, options: argparse.Namespace) -> dict[str, Any]:
         "documents": [str(path) for path in paths],
         "turns": [*earlier_turn, request.text + suffix],
         "share": options.share,
+        "is_digest": options.reading.startswith("digest"),
         "compression": options.compression,
         "max_tokens": CLAUSE_ANSWER_TOKEN_COUNT
         if request.is_about_clauses()

@@ -39,6 +39,7 @@ CHARACTER_REPLACEMENTS = str.maketrans("\u2018\u2019\u2010\u2011\u2013", "''---"
 @dataclass(frozen=True)
 class Document:
     name: str
+    kind: str
     sha256: str
     earlier_turn: list[str]
     draft_edits: list[list[str]]
@@ -103,6 +104,7 @@ def read_requests() -> list[Request]:
     for entry in json.loads(REQUESTS_PATH.read_text()):
         document = Document(
             entry["document"],
+            entry["kind"],
             entry["sha256"],
             entry.get("earlier_turn", []),
             entry.get("draft_edits", []),

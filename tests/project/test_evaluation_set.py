@@ -26,10 +26,10 @@ def test_pattern_matches_the_normalized_answer(answer, pattern, is_match):
     assert matches_pattern(pattern, normalize_text(answer)) == is_match
 
 
-def test_requests_have_unique_ids_and_an_empty_answer_states_no_fact():
+def test_requests_have_unique_ids_and_state_none_of_their_own_facts():
     requests = read_requests()
     assert len({request.request_id for request in requests}) == len(requests)
-    assert all(request.patterns and request.count_facts("") == 0 for request in requests)
+    assert all(request.patterns and request.count_facts(request.text) == 0 for request in requests)
 
 
 def test_labels_are_of_the_current_sample_contract():

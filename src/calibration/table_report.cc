@@ -25,7 +25,7 @@ Json DescribeSliceBytes(const ModelShape& shape, const CompressionSettings& comp
   const ChunkSize later = compute_size(ContextKind::kSummary, length, length);
   const ChunkSize halo = compute_size(ContextKind::kHalo, length, compression.halo_token_count);
   // In a third of the pairs the sender is the first slice, and in a third it sends its halo.
-  const auto average = [&](int64_t ChunkSize::*kind) {
+  const auto average = [&](int64_t ChunkSize::* kind) {
     return later.*kind * kSliceTokenCount / length + (first.*kind - later.*kind + halo.*kind) / 3;
   };
   return {{"retrieval", average(&ChunkSize::retrieval_bytes)},
@@ -98,6 +98,9 @@ std::string FormatAnswerScores(const CalibrationTable& table) {
     }
     if (step.ranking && step.ranking->version != GetCurrentRankingVersion(step)) {
       text += "It is not used, because it was scored with the ranking of another release.\n";
+    } else if (step.is_digest) {
+      text += fmt::format("It applies to at most {} tokens of documents.\n",
+                          GetMainScoreTokenLimit(step));
     } else if (step.ranking) {
       text += fmt::format("It applies to at most {} tokens of documents, {} a draft model.\n",
                           GetMainScoreTokenLimit(step),

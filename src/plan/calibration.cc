@@ -144,11 +144,13 @@ bool IsScoredWithRanking(const SelectionStep& step, const RankingIdentity& ranki
   const auto is_match = [](const std::string& left_hash, const std::string& right_hash) {
     return left_hash.empty() || right_hash.empty() || left_hash == right_hash;
   };
-  const int version = step.is_digest ? kDigestVersion : ranking.version;
-  return !step.ranking || (step.ranking->version == version &&
-                           step.ranking->uses_draft_model == ranking.uses_draft_model &&
-                           is_match(step.ranking->encoder_hash, ranking.encoder_hash) &&
-                           is_match(step.ranking->draft_model_hash, ranking.draft_model_hash));
+  if (!step.ranking) return true;
+  if (!is_match(step.ranking->encoder_hash, ranking.encoder_hash)) return false;
+  // No digest depends on the draft model.
+  if (step.is_digest) return step.ranking->version == kDigestVersion;
+  return step.ranking->version == ranking.version &&
+         step.ranking->uses_draft_model == ranking.uses_draft_model &&
+         is_match(step.ranking->draft_model_hash, ranking.draft_model_hash);
 }
 
 RankingIdentity GetDefaultRanking(const CalibrationTable& table) {

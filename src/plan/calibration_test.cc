@@ -183,6 +183,8 @@ TEST(CalibrationTest, DigestStepsAreStoredApartFromTheStepsThatEarlierReleasesRe
   ASSERT_EQ(steps.size(), passage_step_count + 1);
   EXPECT_FALSE(steps.front().is_digest);
   EXPECT_TRUE(steps.back().is_digest);
+  for (const bool uses_draft_model : {false, true})
+    EXPECT_TRUE(IsScoredWithRanking(steps.back(), {.uses_draft_model = uses_draft_model}));
   EXPECT_EQ(GetDocumentTokenLimit(steps.back()), 90000);
   EXPECT_EQ(GetMainScoreTokenLimit(steps.back()), GetDocumentTokenLimit(steps.front()));
 }

@@ -20,6 +20,8 @@ constexpr size_t kTypicalBytesPerToken = 4;
 // turns can be the first. The scheduler finds which such prompt is cached.
 constexpr int kRestartTurnCount = 3;
 
+bool IsPassageStep(const SelectionStep& step) { return !step.is_digest; }
+
 }  // namespace
 
 std::shared_ptr<void> PauseFlexTasks(ClusterService& cluster) {
@@ -44,7 +46,8 @@ std::vector<SelectionStep> ListUsableSteps(const ApiServices& services) {
     return !IsScoredWithRanking(step, ranking);
   };
   // BuildRoutingOptions then leaves the draft model out.
-  if (std::ranges::all_of(steps, is_unusable)) ranking = {.encoder_hash = ranking.encoder_hash};
+  if (std::ranges::all_of(steps | std::views::filter(IsPassageStep), is_unusable))
+    ranking = {.encoder_hash = ranking.encoder_hash};
   std::erase_if(steps, is_unusable);
   return steps;
 }
@@ -110,9 +113,10 @@ RoutingOptions BuildRoutingOptions(const RequestContext& context) {
       settings->calibration.routing_probe, context.principal.GetEmbeddingScope());
   // An expansion would rule out steps that were scored without a draft model.
   const std::vector<SelectionStep> steps = ListUsableSteps(context.services);
-  routing.expands_requests = steps.empty() || std::ranges::any_of(steps, [](const auto& step) {
-                               return IsScoredWithRanking(step, {.uses_draft_model = true});
-                             });
+  routing.expands_requests =
+      steps.empty() || std::ranges::any_of(steps, [](const auto& step) {
+        return IsPassageStep(step) && IsScoredWithRanking(step, {.uses_draft_model = true});
+      });
   return routing;
 }
 

@@ -150,6 +150,7 @@ class AnswerGenerator {
                                      const ChatPrompt& chat, json& result) {
     SEQSPLIT_RETURN_IF_ERROR(LoadSelector());
     std::vector<PromptMessage> located_messages;
+    located_messages.reserve(messages.size());
     for (size_t index = 0; index < messages.size(); ++index) {
       located_messages.push_back(LocatePromptMessage(
           messages[index].role, chat.message_ranges[index], messages[index].file_ranges, 0));

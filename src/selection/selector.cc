@@ -170,11 +170,13 @@ struct Selector::State {
     return texts ? texts->front() : "";
   }
 
-  // Sets the digest of `result`, which has its searches for passages. `ranker` indexes `documents`.
+  // Sets the digest of `result`, which has its searches for passages. `ranker` indexes `documents`,
+  // and `headings` is the last request's expansion or empty.
   Selectability SearchDigest(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
                              std::span<const TurnQuestion> questions,
                              const DocumentSentences& documents, PassageEmbeddingSpan embeddings,
-                             const SentenceRanker& ranker, AnalyzedPrompt& result) const;
+                             const SentenceRanker& ranker, const ClauseHeadings& headings,
+                             AnalyzedPrompt& result) const;
 
   // Fills the sentences and searches of `result`.
   Selectability SearchTurns(const DecodedPrompt& prompt, std::span<const UserTurn> turns,
@@ -197,7 +199,8 @@ struct Selector::State {
 Selectability Selector::State::SearchDigest(
     const DecodedPrompt& prompt, std::span<const UserTurn> turns,
     std::span<const TurnQuestion> questions, const DocumentSentences& documents,
-    PassageEmbeddingSpan embeddings, const SentenceRanker& ranker, AnalyzedPrompt& result) const {
+    PassageEmbeddingSpan embeddings, const SentenceRanker& ranker, const ClauseHeadings& headings,
+    AnalyzedPrompt& result) const {
   const RequestKind kind = questions.back().whole_document_kind.value_or(RequestKind::kSummary);
   const bool is_search = kind == RequestKind::kExhaustiveQuestion;
   const size_t document_turn_index =
@@ -214,9 +217,9 @@ Selectability Selector::State::SearchDigest(
           ? &result.searches.back()
           : nullptr;
   const std::optional<RequestRanking> ranking =
-      is_search && passage_search != nullptr
-          ? passage_search->ranking
-          : RankSentences(*encoder, ranker, documents.sentences, questions[index].queries, {});
+      is_search && passage_search != nullptr ? passage_search->ranking
+                                             : RankSentences(*encoder, ranker, documents.sentences,
+                                                             questions[index].queries, headings);
   // The other kinds need no word of the request.
   if ((is_search || kind == RequestKind::kChecklistReview) &&
       (!ranking || ranking->uses_only_headings)) {
@@ -234,8 +237,7 @@ Selectability Selector::State::SearchDigest(
   if (turns.size() > 1 && documents.turn_end_indices[turns.size() - 2] > 0)
     search.conditions.push_back(RequestCondition::kFollowUp);
   result.digest_search = {
-      .digest = Digest(prompt, documents, values, kind == RequestKind::kChecklistReview,
-                       static_cast<int>(result.gap_tokens.size())),
+      .digest = Digest(prompt, documents, values, kind, static_cast<int>(result.gap_tokens.size())),
       .search = std::move(search),
       .suffix_token_count = prompt.GetTokenCount() - turns.back().end_position,
       .has_sources = passage_search != nullptr};
@@ -266,7 +268,10 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
   auto pending_expansions = std::async([&] {
     std::vector<Expansion> results(turns.size());
     for (size_t index = 0; index < turns.size(); ++index) {
-      if (!is_searched(questions[index])) continue;
+      const bool is_digest_search =
+          needs_digest && index + 1 == turns.size() &&
+          questions[index].whole_document_kind == RequestKind::kExhaustiveQuestion;
+      if (!is_searched(questions[index]) && !is_digest_search) continue;
       results[index] = ExpandRequest(cache_scope, GetMainQuery(questions[index].queries).text,
                                      is_recent(index), routing);
     }
@@ -316,8 +321,8 @@ Selectability Selector::State::SearchTurns(const DecodedPrompt& prompt,
 
   result.searches = std::move(searches);
   if (needs_digest) {
-    selectability =
-        SearchDigest(prompt, turns, questions, documents, embeddings, last_ranker, result);
+    selectability = SearchDigest(prompt, turns, questions, documents, embeddings, last_ranker,
+                                 turn_expansions.back().headings, result);
   } else if (selectability == Selectability::kSelectable &&
              result.searches.back().ranking.uses_only_headings) {
     // The draft model names a wrong clause for a fifth of such requests, and no score covers them.

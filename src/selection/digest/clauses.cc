@@ -29,6 +29,9 @@ class ClauseLinker {
         R"(^(?:Such|These|Those|Thereafter|Otherwise|It|They|Any such|If such|The foregoing|In (?:such|that|either)|This(?! [A-Z]| agreement))\b)");
     for (size_t index = 1; index < clauses_.size(); ++index) {
       const Sentence& first = GetFirstSentence(index);
+      // The items of a list can be numbered as sections are.
+      const bool follows_colon = GetLastText(index - 1).ends_with(':');
+      clauses_[index - 1].is_lead_in |= follows_colon;
       if (first.boundary == Boundary::kHeading) continue;
       const bool is_exception = kException.OccursIn(first.text);
       if (is_exception) clauses_[index - 1].context_indices.push_back(index);
@@ -36,6 +39,7 @@ class ClauseLinker {
         clauses_[index].context_indices.push_back(index - 1);
       if (const auto lead_in_index = FindLeadIn(index)) {
         clauses_[index].context_indices.push_back(*lead_in_index);
+        clauses_[index].lead_in_index = lead_in_index;
         clauses_[*lead_in_index].is_lead_in = true;
       }
     }

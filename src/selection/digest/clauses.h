@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,7 +14,8 @@ struct Clause {
   size_t end_index = 0;
   // The clauses without which it misleads: its lead-in, what it refers back to, and its exceptions.
   std::vector<size_t> context_indices;
-  bool is_lead_in = false;  // It says nothing without the next clause or a later item.
+  std::optional<size_t> lead_in_index;  // It is among those.
+  bool is_lead_in = false;              // It says nothing without the next clause or a later item.
   bool names_parties = false;
 };
 

@@ -19,6 +19,25 @@ constexpr double kMaxSubsectionTitleShare = 0.35;
 constexpr size_t kMaxContextClauseCount = 8;
 // Without it, page numbers and other short lines would have the most value a token.
 constexpr int kClauseOverheadTokenCount = 10;
+constexpr double kItemValueShare = 0.5;
+
+// The lead-in of "A party may terminate if: (a) ..." matches a request, and its items answer it. A
+// question that asks for every case also needs the other items of a list with one match.
+void ShareListValues(std::span<const Clause> clauses, RequestKind kind, std::span<double> values) {
+  std::vector<double> list_values;  // By the index of the lead-in.
+  for (const Clause& clause : clauses) {
+    list_values.push_back(values[clause.end_index - 1]);
+    if (clause.lead_in_index && kind == RequestKind::kExhaustiveQuestion) {
+      double& list_value = list_values[*clause.lead_in_index];
+      list_value = std::max(list_value, values[clause.begin_index]);
+    }
+  }
+  for (const Clause& clause : clauses) {
+    if (!clause.lead_in_index) continue;
+    double& value = values[clause.begin_index];
+    value = std::max(value, kItemValueShare * list_values[*clause.lead_in_index]);
+  }
+}
 
 }  // namespace
 
@@ -27,7 +46,7 @@ class Digest::Builder {
   Builder(const DecodedPrompt& prompt, const DocumentSentences& documents, Digest& digest)
       : prompt_(prompt), documents_(documents), digest_(digest) {}
 
-  void Build(const SentenceScores& values, bool keeps_headings) {
+  void Build(SentenceScores values, RequestKind kind) {
     std::vector<Document> documents;
     std::set<int> cuts = {0, prompt_.GetTokenCount()};
     for (size_t index = 0; index < values.size(); ++index) {
@@ -37,6 +56,8 @@ class Digest::Builder {
     }
     for (Document& document : documents) {
       document.outline = BuildOutline(GetSentences(document));
+      document.clauses = ListClauses(GetSentences(document));
+      ShareListValues(document.clauses, kind, std::span(values).subspan(document.first_index));
       for (const OutlineHeading& heading : document.outline)
         cuts.insert({LocateText(heading.source).begin, LocateText(heading.source).end});
     }
@@ -45,7 +66,7 @@ class Digest::Builder {
     AssignValues(values);
     for (const Document& document : documents) {
       AddClauses(document);
-      if (keeps_headings) AddTitles(document);
+      if (kind == RequestKind::kChecklistReview) AddTitles(document);
     }
   }
 
@@ -54,6 +75,7 @@ class Digest::Builder {
     size_t first_index = 0;
     size_t sentence_count = 0;
     std::vector<OutlineHeading> outline;
+    std::vector<Clause> clauses;
   };
 
   std::span<const Sentence> GetSentences(const Document& document) const {
@@ -122,15 +144,23 @@ class Digest::Builder {
   }
 
   void AddClauses(const Document& document) {
-    const std::vector<Clause> clauses = ListClauses(GetSentences(document));
+    const std::vector<Clause>& clauses = document.clauses;
     for (size_t index = 0; index < clauses.size(); ++index) {
       std::vector<size_t> members = {index};
-      if (clauses[index].is_lead_in) members.push_back(index + 1);
       for (size_t next = 0; next < members.size() && members.size() < kMaxContextClauseCount;
            ++next) {
         for (const size_t context_index : clauses[members[next]].context_indices) {
           if (std::ranges::count(members, context_index) == 0) members.push_back(context_index);
         }
+      }
+      // A lead-in that is here for no item of its own gets the first.
+      for (size_t next = 0; next < members.size() && next < kMaxContextClauseCount; ++next) {
+        const size_t member = members[next];
+        const auto is_item = [&](size_t other) {
+          return other == member + 1 || clauses[other].lead_in_index == member;
+        };
+        if (clauses[member].is_lead_in && std::ranges::none_of(members, is_item))
+          members.push_back(member + 1);
       }
       FragmentIndices& indices = digest_.clauses_.emplace_back();
       for (const size_t member : members) AppendClause(document, clauses[member], indices);
@@ -215,9 +245,9 @@ class Digest::Choice {
 };
 
 Digest::Digest(const DecodedPrompt& prompt, const DocumentSentences& documents,
-               const SentenceScores& values, bool keeps_headings, int gap_token_count)
+               const SentenceScores& values, RequestKind kind, int gap_token_count)
     : gap_token_count_(gap_token_count) {
-  Builder(prompt, documents, *this).Build(values, keeps_headings);
+  Builder(prompt, documents, *this).Build(values, kind);
 }
 
 int Digest::CountRequiredTokens() const { return Choice(*this).GetTokenCount(); }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "plan/plan.h"
+#include "selection/request_kind.h"
 #include "selection/word_index.h"
 
 namespace seqsplit {
@@ -15,10 +16,10 @@ struct DocumentSentences;
 // Immutable and thread-safe. It keeps no reference to its arguments.
 class Digest {
  public:
-  // `values` has one element for each sentence. With `keeps_headings`, a digest also has the titles
+  // `values` has one element for each sentence. A digest for kChecklistReview also has the titles
   // of the sections that it omits.
   Digest(const DecodedPrompt& prompt, const DocumentSentences& documents,
-         const SentenceScores& values, bool keeps_headings, int gap_token_count);
+         const SentenceScores& values, RequestKind kind, int gap_token_count);
 
   // Returns the tokens of the documents' openings and parties, with their gap markers.
   int CountRequiredTokens() const;

@@ -133,6 +133,12 @@ TEST_F(DigestTest, UncertainQuestionGetsItsPassagesAndSources) {
   EXPECT_THAT(analysis.ListSources(1).at(0).text, HasSubstr("hedges"));
 }
 
+TEST_F(DigestTest, ExhaustiveQuestionGetsTheWholeListOfAMatch) {
+  kind_ = RequestKind::kExhaustiveQuestion;
+  EXPECT_THAT(DecodeDigest(AnalyzeRequest("Can it terminate anywhere?")),
+              ContainsRegex(R"(set out below:\s+\(i\) it can move.*\(ii\) it can open.*60 days)"));
+}
+
 TEST_F(DigestTest, RequestThatNeedsEveryWordGetsNoDigest) {
   EXPECT_EQ(AnalyzeRequest("Translate it.").GetSelectability(), Selectability::kNeedsEveryWord);
   routing_.classify_lines = nullptr;

@@ -23,6 +23,7 @@ struct Marker {
   std::string label;  // As in section_labels.h. For a letter, its position in the alphabet.
   std::string_view source;
   bool has_title = false;
+  bool needs_predecessor = false;  // Out of sequence, it is a citation.
 };
 
 // `number` is a view of `document`.
@@ -99,6 +100,16 @@ void AppendLetteredMarkers(std::string_view document, std::vector<Marker>& marke
                                source, document);
       if (roman.has_title) markers.push_back(std::move(roman));
     }
+  }
+}
+
+// The sentence splitter takes the number in "by mail; and 3.4 The Buyer" for a citation.
+void AppendLastItemMarkers(std::string_view document, std::vector<Marker>& markers) {
+  static const TextPattern kItem(
+      R"(;\s+(?:and|or)\s+\K(\d{1,2}(?:\.\d{1,2}){1,3})\.?(?=\s+[A-Z]))");
+  for (const TextPattern::Match& item : kItem.FindAllMatches(document)) {
+    markers.push_back(ReadTitle(MarkerStyle::kNumber, std::string(item[1]), item[0], document));
+    markers.back().needs_predecessor = true;
   }
 }
 
@@ -179,6 +190,7 @@ class OutlineBuilder {
       return end;
     }
     const bool is_first = marker.label == "1";
+    if (marker.needs_predecessor) return std::nullopt;
     if (marker.style == MarkerStyle::kAttachment) return levels_.size();
     if (marker.style == MarkerStyle::kUpperCase || marker.style == MarkerStyle::kLowerCase) {
       if (!is_first || levels_.size() >= kMaxLevelCount) return std::nullopt;
@@ -208,6 +220,7 @@ std::vector<OutlineHeading> BuildOutline(std::span<const Sentence> sentences) {
   std::vector<Marker> markers = ListNumberedMarkers(sentences, document);
   if (markers.size() < kMinNumberedHeadingCount) AppendUnnumberedMarkers(document, markers);
   AppendLetteredMarkers(document, markers);
+  AppendLastItemMarkers(document, markers);
   std::ranges::stable_sort(markers, {}, [](const Marker& marker) { return marker.source.begin(); });
   OutlineBuilder builder;
   for (const Marker& marker : markers) builder.AddMarker(marker);

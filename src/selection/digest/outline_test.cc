@@ -59,6 +59,13 @@ B. Late sums bear interest.
   EXPECT_EQ(GetCitation(document, "a year"), "2. TERM");
 }
 
+TEST(OutlineTest, LastItemAfterAConjunctionIsASectionOnlyInSequence) {
+  const std::string document = std::string(kOpening) +
+                               "3. DUTIES\n\n3.1 The Buyer orders by mail; and 3.2 The Buyer pays "
+                               "under Section 8; or 9.4 Interest applies to late sums.";
+  EXPECT_EQ(GetCitation(document, "late sums"), "3. DUTIES > 3.2");
+}
+
 TEST(OutlineTest, SectionOfAnAttachmentHasItsName) {
   const std::string document = std::string(kOpening) + R"(1. Goods. These are attached:
 

@@ -16,7 +16,13 @@ function(seqsplit_add_tests name)
   if(SEQSPLIT_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    # ctest starts the highest cost first. The longest tests, of up to 4 minutes, are the simulator's.
+    set(cost 0)
+    if(name MATCHES "^(simulator|scenarios)$")
+      set(cost 100)
+    endif()
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES COST ${cost})
   endif()
 endfunction()
 

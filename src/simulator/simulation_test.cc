@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <thread>
+
 namespace seqsplit::simulator {
 namespace {
 
@@ -60,8 +63,12 @@ constexpr std::array kRequiredCounters = {
     "task: uses part of a span",
 };
 
+// These are ctest's longest tests, so they take a share of a large host's processors.
+int CountSweepThreads() { return std::max<int>(2, std::thread::hardware_concurrency() / 4); }
+
 TEST(SimulationTest, KeepsEveryPromiseAndReachesRareBranches) {
-  const SimulationResults results = RunSimulations({.seed_count = 200, .thread_count = 2});
+  const SimulationResults results =
+      RunSimulations({.seed_count = 200, .thread_count = CountSweepThreads()});
   for (const auto& [seed, violation] : results.violations) {
     ADD_FAILURE() << violation << "\nReplay it with: build/bin/simulate --verbose --seed " << seed;
   }
@@ -72,7 +79,7 @@ TEST(SimulationTest, OperatorProceduresLoseNoRecord) {
   for (const char* name : {"procedure: rolling backup", "procedure: removals", "procedure: move",
                            "procedure: empty disk beside stale nodes"}) {
     const SimulationResults results =
-        RunSimulations({.seed_count = 20, .thread_count = 2, .fault_name = name});
+        RunSimulations({.seed_count = 20, .thread_count = CountSweepThreads(), .fault_name = name});
     for (const auto& [seed, violation] : results.violations)
       ADD_FAILURE() << name << ", seed " << seed << ": " << violation;
     EXPECT_TRUE(results.counters.contains("procedure: record checked")) << name;

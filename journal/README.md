@@ -85,6 +85,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [7-bit products for selected passages](seven-bit-passages.md)
 - [Scoring selection steps](scoring-selection.md)
 - [Choosing how much of a contract to read](choosing-the-share.md)
+- [Exact plans where a loss gains little](exact-plans-where-loss-gains-little.md)
 - [Embedding a document on several machines](distributed-embedding.md)
 
 ## Planning and admission

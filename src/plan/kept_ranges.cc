@@ -1,6 +1,8 @@
 #include "plan/kept_ranges.h"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 #include "plan/token_ranges.h"
 
@@ -39,15 +41,25 @@ std::vector<TokenRange> MapToKeptPositions(std::span<const TokenRange> whole_ran
                                            std::span<const TokenRange> ranges, int gap_token_count,
                                            const TokenInsertion& note) {
   if (whole_ranges.empty() || ranges.empty()) return {};
-  std::vector<TokenId> flags(std::ranges::max(ranges, {}, &TokenRange::end).end);
-  for (const TokenRange range : ClipRanges(whole_ranges, {0, static_cast<int>(flags.size())})) {
-    std::fill_n(flags.begin() + range.begin, range.GetLength(), 1);
+  constexpr TokenId kGapSource = -1;
+  constexpr TokenId kNoteSource = -2;
+  const int whole_count = std::ranges::max(ranges, {}, &TokenRange::end).end;
+  std::vector<char> is_pending(whole_count);
+  for (const TokenRange range : ClipRanges(whole_ranges, {0, whole_count})) {
+    std::fill_n(is_pending.begin() + range.begin, range.GetLength(), 1);
   }
-  flags = ApplyKeptRanges(flags, ranges, std::vector<TokenId>(gap_token_count, 1),
-                          {note.position, std::vector<TokenId>(note.tokens.size())});
+  std::vector<TokenId> sources(whole_count);
+  std::iota(sources.begin(), sources.end(), 0);
+  sources = ApplyKeptRanges(sources, ranges, std::vector<TokenId>(gap_token_count, kGapSource),
+                            {note.position, std::vector<TokenId>(note.tokens.size(), kNoteSource)});
+  const bool has_repetition = CountRangeTokens(ranges, 0) > CountCoveredTokens(ranges);
   std::vector<TokenRange> positions;
-  for (int position = 0; position < std::ssize(flags); ++position) {
-    if (flags[position] != 0) AppendPositions({position, position + 1}, positions);
+  for (int position = 0; position < std::ssize(sources); ++position) {
+    const TokenId source = sources[position];
+    if (source >= 0 ? std::exchange(is_pending[source], 0) != 0
+                    : source == kGapSource && !has_repetition) {
+      AppendPositions({position, position + 1}, positions);
+    }
   }
   return positions;
 }

@@ -20,7 +20,8 @@ std::vector<TokenId> ApplyKeptRanges(std::span<const TokenId> whole_tokens,
                                      const TokenInsertion& note = {});
 
 // Returns the positions in the result of ApplyKeptRanges that come from `whole_ranges`, which are
-// canonical, or from a gap.
+// canonical, or from a gap. It omits the later occurrences of a position, and then also the gaps:
+// repeated passages are those that a question is about, so no plan may lower their precision.
 std::vector<TokenRange> MapToKeptPositions(std::span<const TokenRange> whole_ranges,
                                            std::span<const TokenRange> ranges, int gap_token_count,
                                            const TokenInsertion& note);

@@ -36,5 +36,12 @@ TEST(TokenRangesTest, KeptPassagesAndGapsAreDocumentPositionsButTheNoteIsNot) {
               testing::ElementsAre(TokenRange{10, 39}, TokenRange{52, 61}));
 }
 
+TEST(TokenRangesTest, RepeatedPassagesAndTheirGapsAreNoDocumentPositions) {
+  const std::vector<TokenRange> documents = {{10, 100}};
+  const std::vector<TokenRange> kept_ranges = {{0, 105}, {30, 40}, {60, 70}, {105, 120}};
+  EXPECT_THAT(MapToKeptPositions(documents, kept_ranges, 2, {}),
+              testing::ElementsAre(TokenRange{10, 100}));
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -149,6 +149,23 @@ TEST(CoarseSummaryTest, OnlyTheOwnerReceivesSummariesAndManyMachinesFinishSooner
   EXPECT_LT(proposal.predicted_first_token_time, 0.85 * without.predicted_first_token_time);
 }
 
+TEST(OpenSliceTest, HoldsTheRepeatedPassagesAndTheQuestionOnManyMachines) {
+  ClusterView view;
+  for (int index = 0; index < 32; ++index) AddNode(view, fmt::format("n{}", index), 900, 4e12);
+  PlannerSettings settings = MakeSettings(MakeLargeShape(), 32);
+  settings.accuracy_floor = 0.92;
+  UseCoarseSummaries(settings);
+  NewRequest request = MakeRequest(12800, 60);
+  const Proposal without_passages = Planner(settings).ProposePlan(view, request).value();
+  request.document_ranges = {{100, 11900}};
+  const Proposal proposal = Planner(settings).ProposePlan(view, request).value();
+  EXPECT_LT(proposal.calibrated_accuracy, 1);
+  EXPECT_LE(proposal.plan.slices.back().begin, 11900);
+  EXPECT_LT(proposal.predicted_first_token_time, 1.2 * without_passages.predicted_first_token_time);
+  EXPECT_TRUE(ValidatePlan(proposal.plan, 12800, settings.model.GetTotalKvHeadCount()));
+  ExpectValidPlacement(view, proposal.plan, proposal.placement, {}, 12800);
+}
+
 TEST(FollowUpTest, ExtendsACachedPlanOnlyWithinTheMeasuredLengths) {
   ModelShape shape = MakeSmallShape();
   shape.max_position_count = 65536;

@@ -14,6 +14,12 @@ constexpr double kMaxAddedRefusalCount = 0.0025;
 // Longer bursts are too rare to matter at any rate that leaves a choice.
 constexpr int kMaxBurstLength = 32;
 
+// An exact plan replaces a lossy one if it adds at most this share of the prefill's time, and takes
+// at most the other share of the time and of the owner's memory that the lossy plan leaves free.
+// See journal/exact-plans-where-loss-gains-little.md.
+constexpr double kMaxExactTimeShare = 0.3;
+constexpr double kMaxExactSlackShare = 1.0 / 3;
+
 // Returns the probability that a Poisson variable with `mean` is at least `count`.
 double ComputePoissonTail(double mean, int count) {
   double tail = 1;
@@ -54,6 +60,39 @@ double ComputeOccupiedSeconds(const ClusterView& view, const Proposal& proposal)
   const Duration busy_time =
       std::ranges::max_element(tasks, {}, &PlacedTask::predicted_busy_time)->predicted_busy_time;
   return ConvertToSeconds(busy_time * std::ssize(tasks) / std::max(node_count, std::ssize(tasks)));
+}
+
+// Returns the fastest exact plan for the prompt of `lossy`, if the limits above permit it. Where
+// requests queue, a loss saves time for each of them. A stored context occupies a disk for days.
+std::optional<Proposal> ProposeExactPlan(const Planner& planner, const ClusterView& view,
+                                         NewRequest request, const Proposal& lossy) {
+  const bool is_queued = std::ranges::any_of(lossy.placement.tasks, [&](const PlacedTask& task) {
+    return view.nodes.at(task.node).prefill_backlog > Duration();
+  });
+  if (lossy.calibrated_accuracy >= 1 || is_queued || !request.required_owner.empty())
+    return std::nullopt;
+  request.accuracy_floor = 1;
+  auto exact = planner.ProposePlan(view, request);
+  if (!exact) return std::nullopt;
+  const Duration lossy_time = lossy.predicted_first_token_time;
+  const Duration slack = ScaleDuration(request.deadline, 1 / kMinMarginFactor) - lossy_time;
+  const Duration max_added_time =
+      std::min(ScaleDuration(lossy.placement.tasks.back().predicted_busy_time, kMaxExactTimeShare),
+               ScaleDuration(slack, kMaxExactSlackShare));
+  const NodeView& owner = view.nodes.at(exact->placement.tasks.back().node);
+  const int64_t lossy_bytes = lossy.placement.cache_bytes;
+  const auto free_bytes =
+      static_cast<double>(owner.memory_budget_bytes - owner.memory_reserved_bytes -
+                          owner.session_memory.cached_bytes - lossy_bytes);
+  const auto added_bytes = static_cast<double>(exact->placement.cache_bytes - lossy_bytes);
+  // A standby's copy, and so every recovery, also takes longer.
+  const Duration added_copy_time =
+      ConvertToDuration(8 * added_bytes / std::max(owner.send_bits_per_second, 1.0));
+  if (exact->predicted_first_token_time + added_copy_time > lossy_time + max_added_time ||
+      (owner.memory_budget_bytes > 0 && added_bytes > kMaxExactSlackShare * free_bytes)) {
+    return std::nullopt;
+  }
+  return *std::move(exact);
 }
 
 }  // namespace
@@ -107,14 +146,20 @@ std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const 
   const double backlog_seconds =
       ConvertToSeconds(fastest.proposal.predicted_first_token_time -
                        fastest.proposal.placement.tasks.back().predicted_busy_time);
-  const auto predict_refusals = [&](const PromptChoice& choice) {
-    return PredictRefusalCount(backlog_seconds + get_occupied_seconds(choice),
+  const auto predict_refusals = [&](const Proposal& proposal) {
+    return PredictRefusalCount(backlog_seconds + ComputeOccupiedSeconds(view, proposal),
                                get_occupied_seconds(fastest), *arrivals);
   };
-  const double max_refusal_count = predict_refusals(fastest) + kMaxAddedRefusalCount;
-  return std::move(*std::ranges::find_if(choices, [&](const PromptChoice& choice) {
-    return predict_refusals(choice) <= max_refusal_count;
-  }));
+  const double max_refusal_count = predict_refusals(fastest.proposal) + kMaxAddedRefusalCount;
+  const auto leaves_room = [&](const Proposal& proposal) {
+    return predict_refusals(proposal) <= max_refusal_count;
+  };
+  PromptChoice choice = *std::ranges::find_if(choices, leaves_room, &PromptChoice::proposal);
+  if (auto exact = ProposeExactPlan(planner, view, variants[choice.index], choice.proposal);
+      exact && leaves_room(*exact)) {
+    choice.proposal = *std::move(exact);
+  }
+  return choice;
 }
 
 }  // namespace seqsplit

@@ -24,6 +24,7 @@ struct PromptChoice {
 
 // `variants` describe one request, in order of preference. Returns the first that is admitted and
 // leaves nearly as much room for `arrivals` as the fastest does; without `arrivals`, the fastest.
+// With `arrivals`, its plan is exact unless a loss saves much time, or time or memory is short.
 // If none is admitted, returns a busy refusal if there is one, and otherwise that of the last.
 // Without `arrivals`, the first variant with a first token within `sufficient_time` prevails.
 std::expected<PromptChoice, Refusal> ChoosePrompt(const Planner& planner, const ClusterView& view,

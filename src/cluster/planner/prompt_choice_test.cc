@@ -131,6 +131,62 @@ TEST_F(PromptChoiceTest, TakesAMoreAccurateStepThatCostsUnderFivePercent) {
   EXPECT_LE(chosen.predicted_first_token_time, 1.05 * fastest.predicted_first_token_time);
 }
 
+class ExactPlanChoiceTest : public PromptChoiceTest {
+ protected:
+  // On two wired nodes, compression saves between 5% and 23% of the time.
+  ExactPlanChoiceTest() {
+    view_ = MakeOffice(2);
+    settings_.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte;
+    variants_ = {MakeRequest(12000, 60)};
+  }
+
+  Proposal ProposeFastestPlan() const {
+    const Proposal proposal = Planner(settings_).ProposePlan(view_, variants_[0]).value();
+    EXPECT_LT(proposal.calibrated_accuracy, 1);
+    return proposal;
+  }
+
+  double ChooseAccuracy(double requests_per_hour = 0) const {
+    return ChoosePrompt(Planner(settings_), view_, variants_,
+                        ExpectedArrivals{requests_per_hour / 3600, variants_[0].deadline})
+        .value()
+        .proposal.calibrated_accuracy;
+  }
+};
+
+TEST_F(ExactPlanChoiceTest, TakesNoLossThatSavesLittleTime) {
+  ProposeFastestPlan();
+  EXPECT_EQ(ChooseAccuracy(), 1);
+}
+
+TEST_F(ExactPlanChoiceTest, CompressesWhereThatSavesMuchTime) {
+  view_ = MakeOffice();
+  EXPECT_LT(ChooseAccuracy(), 1);
+}
+
+TEST_F(ExactPlanChoiceTest, CompressesWhileTheDeadlineIsNear) {
+  variants_[0].deadline = ProposeFastestPlan().predicted_first_token_time * 13 / 10;
+  EXPECT_LT(ChooseAccuracy(), 1);
+}
+
+TEST_F(ExactPlanChoiceTest, CompressesWhileLaterRequestsNeedTheTime) {
+  EXPECT_LT(ChooseAccuracy(100), 1);
+  for (auto& [id, node] : view_.nodes) node.prefill_backlog = seconds(1);
+  EXPECT_LT(ChooseAccuracy(), 1);
+}
+
+TEST_F(ExactPlanChoiceTest, CompressesWhileMemoryIsShort) {
+  for (auto& [id, node] : view_.nodes) node.memory_budget_bytes = int64_t{1250} << 20;
+  variants_[0].accuracy_floor = 1;
+  ASSERT_EQ(ChooseAccuracy(), 1);
+  variants_[0].accuracy_floor = 0;
+  for (auto& [id, node] : view_.nodes) {
+    node.memory_budget_bytes += int64_t{4} << 30;
+    node.memory_reserved_bytes = int64_t{4} << 30;
+  }
+  EXPECT_LT(ChooseAccuracy(), 1);
+}
+
 TEST_F(PromptChoiceTest, CountsTheComputeThatTransfersTake) {
   NewRequest request = MakeRequest(2000);
   request.accuracy_floor = 1;

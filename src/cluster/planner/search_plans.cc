@@ -33,6 +33,10 @@ constexpr double kRecomputationPenaltySeconds = 0.5;
 // With fewer of its tokens in documents, an unseen prompt gains too little from 7 bits.
 constexpr double kMinSevenBitShare = 0.4;
 
+// The most tokens after the last document that the open slice must hold. That suffices for the
+// repeated passages and a question.
+constexpr int kMaxExactTailTokenCount = 1024;
+
 // The reused part of a plan, and the work that remains.
 struct Strategy {
   const CompressionOption* option = nullptr;
@@ -93,6 +97,17 @@ std::vector<std::vector<bool>> ListNodeGroups(std::span<const NodeCapacity> node
   }
   add_group([](int) { return true; });
   return groups;
+}
+
+// Joins the slice that holds `position` with all later ones. Their tasks then exchange rows.
+void ExtendOpenSlice(int position, Layout& layout) {
+  int slice_begin = layout.front().extent.slice_begin;
+  for (const LayoutTask& task : layout) {
+    if (task.extent.slice_begin <= position) slice_begin = task.extent.slice_begin;
+  }
+  for (LayoutTask& task : layout) {
+    if (task.extent.range.begin >= slice_begin) task.extent = {task.extent.range, slice_begin};
+  }
 }
 
 class PlanSearch {
@@ -386,6 +401,14 @@ class PlanSearch {
 
   // Returns false if the session or its standby lacks memory, or a route has no connection.
   bool Simulate(Candidate& candidate) const {
+    // No mean may stand for the question or its repeated passages. Selected passages keep the
+    // layout that they were scored with.
+    if (selection_step_ == nullptr && !request_.document_ranges.empty() &&
+        !candidate.strategy->option->cost_model.AllowsPartialBlocks()) {
+      ExtendOpenSlice(std::max(request_.document_ranges.back().end,
+                               request_.prompt_token_count - kMaxExactTailTokenCount),
+                      candidate.layout);
+    }
     const PlacementGraph graph = BuildGraph(BuildPlan(candidate), candidate);
     candidate.layout = graph.GetLayout();
     candidate.link_penalty_seconds = graph.ComputeLinkPenaltySeconds();

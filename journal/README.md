@@ -86,6 +86,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Scoring selection steps](scoring-selection.md)
 - [Choosing how much of a contract to read](choosing-the-share.md)
 - [Exact plans where a loss gains little](exact-plans-where-loss-gains-little.md)
+- [Selection by default, and stating what was read](selection-by-default.md)
+- [Predicting the office mix](predicting-the-office-mix.md)
 - [Embedding a document on several machines](distributed-embedding.md)
 
 ## Planning and admission

@@ -98,6 +98,8 @@ void AnswerPrinter::PrintChunk(const json& chunk) {
   if (!first_token_time_) first_token_time_ = Clock::now();
   is_looping_ |= chunk.value("/seqsplit/finish_reason"_json_pointer, "") == "repetition";
   read_share_ = chunk.value("/seqsplit/read_share"_json_pointer, read_share_);
+  read_kind_ = chunk.value("/seqsplit/read_kind"_json_pointer, read_kind_);
+  read_reason_ = chunk.value("/seqsplit/read_reason"_json_pointer, read_reason_);
   for (const json& choice : chunk.at("choices")) {
     is_truncated_ |= choice.at("finish_reason") == "length";
     if (options_.prints_json) continue;
@@ -145,9 +147,12 @@ void AnswerPrinter::PrintEnd() const {
   }
   if (read_share_ < 1) {
     fmt::print(stderr,
-               "seqsplit: the model read {:.0f}% of the text. --show-read prints those passages, "
+               "seqsplit: the model read {}{:.0f}% of the text. --show-read prints those passages, "
                "and --whole-document answers from all of it\n",
+               read_kind_ == "digest" ? "a digest with " : "",
                std::clamp(100 * read_share_, 1.0, 99.0));
+  } else if (!read_reason_.empty() && !options_.is_quiet) {
+    fmt::print(stderr, "seqsplit: the model read the whole text, because {}\n", read_reason_);
   }
   const json usage = last_chunk_.value("usage", json());
   if (options_.is_quiet || usage.is_null()) return;

@@ -50,6 +50,8 @@ class AnswerPrinter {
   std::optional<Clock::time_point> first_token_time_;
   nlohmann::json last_chunk_ = nlohmann::json::object();
   double read_share_ = 1;
+  std::string read_kind_;
+  std::string read_reason_;
   bool is_thinking_ = false;
   bool is_truncated_ = false;
   bool is_looping_ = false;

@@ -1,5 +1,7 @@
 #include "cli/setting_options.h"
 
+#include <fmt/format.h>
+
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include "cli/document_directory.h"
 #include "cli/toml_options.h"
 #include "cluster/cluster_settings.h"
+#include "cluster/selection_floor.h"
 #include "tokenizer/utf8.h"
 
 namespace seqsplit {
@@ -69,7 +72,7 @@ void AddSettingOptions(CLI::App& parser, SettingTexts& texts) {
   add_option("deadline_ms", "Time to the first token");
   add_option("accuracy_floor", "Lowest token agreement of a plan");
   add_option("selection_floor", "Lowest share of the whole document's score that passages keep")
-      ->default_str("none");
+      ->default_str(fmt::to_string(kDefaultSelectionFloor));
   add_option("retention_days", "Age at which records are deleted; 0.007: 10 minutes; 0: never");
   add_option("time_zone", "IANA zone of the date in prompts; default: this machine's")
       ->type_name("TEXT");

@@ -33,6 +33,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr const char* kRestoreFileName = "restore.json";
+constexpr int kWholeDocumentDeadlineMs = 600'000;
 
 struct UpOptions {
   ModelOptions model;
@@ -212,6 +213,15 @@ Status ApplyChangedSettings(const UpOptions& options, const ClusterEndpoints& en
   return WriteFileAtomically(path, values.dump());
 }
 
+// One host can be too slow for the default deadline, and the example programs send none.
+Status AllowWholeDocuments(const ClusterEndpoints& endpoints) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const json key, RequestJson(endpoints, {.path = "/v1/me"}));
+  const json body = {{"whole_document_deadline_ms", kWholeDocumentDeadlineMs}};
+  SEQSPLIT_RETURN_IF_ERROR(
+      RequestJson(endpoints, {"POST", "/v1/admin/keys/" + key.value("id", ""), body}));
+  return {};
+}
+
 Status WriteClusterFile(const fs::path& path, const std::string& api_key,
                         const std::vector<LocalNode>& nodes) {
   json cluster = {{"api_key", api_key}};
@@ -381,6 +391,8 @@ Status RunCluster(UpOptions options) {
                  key_path.string());
     }
     SEQSPLIT_RETURN_IF_ERROR(ApplyChangedSettings(options, endpoints));
+    if (is_new_cluster && !options.setting_texts.contains("deadline_ms"))
+      SEQSPLIT_RETURN_IF_ERROR(AllowWholeDocuments(endpoints));
     return WriteClusterFile(cluster_file, api_key, nodes);
   });
   StopNodes(nodes);

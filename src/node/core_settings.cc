@@ -9,6 +9,7 @@
 #include "base/resource_limits.h"
 #include "base/time_zone.h"
 #include "cluster/node_report.h"
+#include "cluster/selection_floor.h"
 #include "cluster/zones/zone_setting.h"
 #include "engine/interleaved_decode.h"
 #include "engine/memory_pools.h"
@@ -25,7 +26,14 @@ Result<RegistryEntries> EncodeInitialSettings(const NodeSettings& settings,
                                               const NodeAssets& assets,
                                               const wire::NodeState& state) {
   nlohmann::json values = FormatSettingsJson({.time_zone = ReadLocalTimeZone()});
-  values.update(nlohmann::json::parse(settings.initial_settings_json));
+  const nlohmann::json configured_values = nlohmann::json::parse(settings.initial_settings_json);
+  // A member's cluster can predate this default. Random weights select only in benchmarks.
+  if (state.members().empty() &&
+      (!assets.located_model.identity.name().starts_with("random:") ||
+       configured_values.value("calibration", nlohmann::json()) == kBorrowedCalibration)) {
+    values["selection_floor"] = kDefaultSelectionFloor;
+  }
+  values.update(configured_values);
   const ModelShape& shape = assets.model->config.shape;
   const Status status = CheckCalibrationSource(values, assets.located_model.identity.name());
   Result<RegistryEntries> entries =

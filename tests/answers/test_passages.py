@@ -75,6 +75,7 @@ def test_document_beyond_the_context_is_answered_from_its_passages(cluster, layo
     reply = cluster.nodes[0].request_json(CHAT_PATH, build_chat_body(content, scope="passages"))
     assert reply["seqsplit"]["selection_score"] == 0.95
     assert 0.08 < reply["seqsplit"]["read_share"] <= 0.12
+    assert reply["seqsplit"]["read_kind"] == "passages" and "read_reason" not in reply["seqsplit"]
     record = read_record(cluster, reply)
     assert len(record["prompt_tokens"]) == reply["usage"]["prompt_tokens"] > len(content)
     assert LAW_QUESTION in decode_kept_text(record)
@@ -179,6 +180,28 @@ def test_document_that_meets_the_deadline_is_read_whole(cluster):
     reply = cluster.nodes[0].request_json(CHAT_PATH, build_question(LEASE, deadline_ms=3_600_000))
     assert "read_share" not in reply["seqsplit"]
     assert "kept_ranges" not in read_record(cluster, reply)["plan"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_reason"),
+    [
+        ({}, "the deadline left time"),
+        ({"scope": "whole"}, "asks for the whole text"),
+        ({"scope": "auto"}, "no routing probe"),
+        ({"accuracy_floor": 0.5}, "accuracy_floor"),
+    ],
+)
+def test_whole_reading_states_its_reason_on_any_node(cluster, fields, expected_reason):
+    body = build_question(LEASE, deadline_ms=3_600_000, **fields)
+    reply = cluster.nodes[0].request_json(CHAT_PATH, body)
+    stored_reply = cluster.nodes[1].request_json(f"/v1/responses/{reply['id']}")
+    for extension in (reply["seqsplit"], stored_reply["seqsplit"]):
+        assert extension["read_kind"] == "whole" and expected_reason in extension["read_reason"]
+
+
+def test_short_prompt_is_read_whole_without_a_reason(cluster):
+    extension = cluster.nodes[0].complete_chat()["seqsplit"]
+    assert extension["read_kind"] == "whole" and "read_reason" not in extension
 
 
 def test_refusal_of_a_whole_document_request_names_the_deadline_to_send(cluster):
@@ -315,6 +338,16 @@ def test_page_shows_what_a_selected_answer_read_and_offers_the_whole_text(page, 
     page.find(".turn:last-child .ask-whole").click()
     page.wait_for_text(".notices", "too long for this request")
     assert page.wait_for_answers(2) == answers
+
+
+def test_page_says_why_it_read_the_whole_text(page, staff_key):
+    page.drop_file("lease.txt", LEASE.encode())
+    page.ask_question("Who is the tenant?")
+    page.wait_for_answers(1)
+    expected_text = "Answered from the whole text, because the model has no routing probe"
+    assert page.get_texts(".scope")[0].startswith(expected_text)
+    page.browser.refresh()
+    page.wait_for_text(".scope", expected_text)
 
 
 def test_ask_prints_the_read_share_and_the_sources_of_each_file(cluster, tmp_path):

@@ -260,8 +260,15 @@ json Answer::FormatPlanSummary() const {
     summary["weight_agreement"] = FormatWeightAgreement(header_->weight_agreement());
   }
   if (const double read_share = ComputeReadShare(*header_); read_share < 1) {
+    summary["read_kind"] = metadata_.selects_digest ? "digest" : "passages";
     summary["read_share"] = read_share;
     summary["selection_score"] = header_->selection_score();
+  } else if (!metadata_.file_search_call.empty()) {
+    summary["read_kind"] = "search_results";
+  } else {
+    summary["read_kind"] = "whole";
+    if (!metadata_.whole_reading_reason.empty())
+      summary["read_reason"] = metadata_.whole_reading_reason;
   }
   if (predicted_first_token_time_ > Duration::zero()) {
     summary["predicted_first_token_ms"] =

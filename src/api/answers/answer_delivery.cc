@@ -7,6 +7,7 @@
 #include "api/audit/request_audit.h"
 #include "api/library/library_access.h"
 #include "api/people/authentication.h"
+#include "api/requests/passages.h"
 #include "cluster/context_tags.h"
 #include "selection/selection_service.h"
 
@@ -147,6 +148,12 @@ class Delivery {
       is_new_request_ = true;
       ends_when_opened_ = generate->is_background && !is_streamed_;
       if (!generate->header.idempotency_key().empty()) idempotent_header_ = generate->header;
+      if (generate->reports_progress && MustReadWhole(*generate)) {
+        unsent_read_reason_ =
+            DecodeRecordMetadata(generate->header.api_metadata()).whole_reading_reason;
+        std::ranges::replace_if(
+            unsent_read_reason_, [](char byte) { return byte == '\n' || byte == '\r'; }, ' ');
+      }
     }
     if (!is_streamed_) return;
     comment_time_ = context_.last_byte_time + context_.services.settings.limits.max_initial_silence;
@@ -223,6 +230,8 @@ class Delivery {
 
   void AppendProgress(const PrefillAdvanced& advanced) {
     if (Clock::now() < context_.last_byte_time + kProgressDelay) return;
+    if (!unsent_read_reason_.empty())
+      output_ += fmt::format(": read-reason {}\n", std::exchange(unsent_read_reason_, {}));
     output_ += fmt::format(": progress {:.3f} {}\n", advanced.completed_share,
                            advanced.predicted_time / std::chrono::milliseconds(1));
   }
@@ -287,7 +296,8 @@ class Delivery {
   DeferredArrays& deferred_arrays_;
   const bool is_streamed_;
   bool is_new_request_ = false;
-  bool is_refused_ = false;  // The call has certainly stored no record.
+  std::string unsent_read_reason_;  // It precedes the first progress comment.
+  bool is_refused_ = false;         // The call has certainly stored no record.
   bool ends_when_opened_ = false;
   Clock::time_point drain_comment_time_;
   std::optional<wire::ResponseHeader> idempotent_header_;

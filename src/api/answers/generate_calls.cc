@@ -77,25 +77,37 @@ ApiStatus CheckMetadataSize(size_t byte_count, size_t prompt_token_count) {
                                   byte_count, prompt_token_count, max_byte_count));
 }
 
+// Returns PassageOptions::request_obstacle.
+std::string_view FindRequestObstacle(const GenerationRequest& request) {
+  if (request.scope == ScopeParameter::kWhole) return "the request asks for the whole text";
+  if (request.accuracy_floor) return "the request has an accuracy_floor";
+  if (request.scope != ScopeParameter::kPassages &&
+      request.structure_request.forced_property_count > kMaxSelectablePropertyCount) {
+    return "the schema has too many properties for one search";
+  }
+  return "";
+}
+
 ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
                                   std::span<const TokenId> prompt_tokens, int context_token_limit,
                                   const VariantLister& list_variants) {
   wire::SamplingSettings sampling = request.sampling;
-  std::vector<PromptVariant> variants;
+  PromptVariantList list;
   if (list_variants) {
-    const bool forces_passages = request.scope == ScopeParameter::kPassages;
-    const bool allows_selection =
-        !request.accuracy_floor && request.scope != ScopeParameter::kWhole &&
-        (forces_passages ||
-         request.structure_request.forced_property_count <= kMaxSelectablePropertyCount);
-    variants = list_variants(prompt_tokens,
-                             {.allows_selection = allows_selection,
-                              .forces_passages = forces_passages,
-                              .has_schema = !request.structure_request.structure.AllowsFreeText(),
-                              .repeats_passages = request.repeats_passages,
-                              .is_flex = request.metadata.is_flex,
-                              .messages = ListPromptMessages(request.metadata)});
+    list = list_variants(prompt_tokens,
+                         {.request_obstacle = FindRequestObstacle(request),
+                          .forces_passages = request.scope == ScopeParameter::kPassages,
+                          .has_schema = !request.structure_request.structure.AllowsFreeText(),
+                          .repeats_passages = request.repeats_passages,
+                          .is_flex = request.metadata.is_flex,
+                          .messages = ListPromptMessages(request.metadata)});
   }
+  RecordMetadata metadata = request.metadata;
+  metadata.selects_digest = list.selects_digest;
+  metadata.whole_reading_reason = list.variants.size() > 1
+                                      ? "the deadline left time to read everything"
+                                      : list.selection_obstacle;
+  std::vector<PromptVariant>& variants = list.variants;
   const size_t answer_token_count = std::max({sampling.max_tokens(), sampling.min_tokens(), 1});
   std::erase_if(variants, [&](const PromptVariant& variant) {
     return std::cmp_greater(CountVariantTokens(variant, prompt_tokens) + answer_token_count,
@@ -116,7 +128,7 @@ ApiResult<GenerateCall> BuildCall(const GenerationRequest& request,
   call.header.mutable_prompt_tokens()->Add(prompt_tokens.begin(), prompt_tokens.end());
   *call.header.mutable_sampling() = std::move(sampling);
   call.header.set_is_temporary(!request.metadata.is_stored);
-  call.header.set_api_metadata(EncodeRecordMetadata(request.metadata));
+  call.header.set_api_metadata(EncodeRecordMetadata(metadata));
   SEQSPLIT_RETURN_IF_ERROR(
       CheckMetadataSize(call.header.api_metadata().size(), prompt_tokens.size()));
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();

@@ -14,7 +14,7 @@ ApiStatus CheckContextLength(size_t prompt_token_count, int answer_token_count,
                              int context_token_limit);
 
 using VariantLister =
-    std::function<std::vector<PromptVariant>(std::span<const TokenId>, const PassageOptions&)>;
+    std::function<PromptVariantList(std::span<const TokenId>, const PassageOptions&)>;
 
 // Tokenizes the prompts and returns a call for each choice, which lacks only the principal, the
 // idempotency key and the elapsed time. It offers those of `list_variants` that fit the context.

@@ -73,6 +73,9 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
   }
   if (metadata.requires_structure) encoded["requires_structure"] = true;
   WriteOptional(encoded, "continues_last_message", metadata.continues_last_message);
+  if (metadata.selects_digest) encoded["selects_digest"] = true;
+  if (!metadata.whole_reading_reason.empty())
+    encoded["whole_reading_reason"] = ReplaceInvalidUtf8(metadata.whole_reading_reason);
   return encoded.dump();
 }
 
@@ -104,6 +107,8 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     metadata.normalized_fingerprint = encoded.value("normalized_fingerprint", "");
     metadata.requires_structure = encoded.value("requires_structure", false);
     ReadOptional(encoded, "continues_last_message", metadata.continues_last_message);
+    metadata.selects_digest = encoded.value("selects_digest", false);
+    metadata.whole_reading_reason = encoded.value("whole_reading_reason", "");
     return metadata;
   } catch (const json::exception&) {
     return {};

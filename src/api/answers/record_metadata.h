@@ -73,6 +73,9 @@ struct RecordMetadata {
   int first_readable_rotation = 0;            // Of the request's key.
   std::optional<std::string> author_id;       // The person who sent a matter's request.
   std::optional<ResponseAuthor> author;       // Of a background request, since release 0.3.1.
+  // These two are set before the scheduler chooses the prompt, and since release 0.4.0.
+  bool selects_digest = false;       // If the plan drops text, it keeps a digest.
+  std::string whole_reading_reason;  // A clause that applies if it drops none. It can be empty.
 };
 
 std::string EncodeRecordMetadata(const RecordMetadata& metadata);

@@ -7,6 +7,7 @@
 #include "api/requests/generation_request.h"
 #include "api/routes/route.h"
 #include "cluster/planner.h"
+#include "cluster/selection_floor.h"
 #include "plan/kept_ranges.h"
 #include "selection/selection_service.h"
 
@@ -21,6 +22,17 @@ constexpr size_t kTypicalBytesPerToken = 4;
 constexpr int kRestartTurnCount = 3;
 
 bool IsPassageStep(const SelectionStep& step) { return !step.is_digest; }
+
+// Returns a clause that says why `settings` permit no step, with the remedy if there is one.
+std::string DescribeMissingSteps(const ClusterSettings& settings) {
+  const std::optional<double> floor = SuggestSelectionFloor(settings.calibration);
+  if (!floor) return "the model's answers from passages have not been scored";
+  return fmt::format("{}; an administrator can run `seqsplit settings selection_floor={:.2f}`",
+                     settings.selection_floor
+                         ? "this model's answers from passages score below the selection floor"
+                         : "selection is switched off",
+                     *floor);
+}
 
 }  // namespace
 
@@ -124,19 +136,22 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
                                      const PassageOptions& options) {
   const ApiServices& services = context.services;
   PromptVariantList list{.variants = {PromptVariant()}};
-  const std::vector<SelectionStep> steps = options.allows_selection
-                                               ? ListPermittedSteps(*services.cluster.GetSettings())
-                                               : std::vector<SelectionStep>();
-  if (prompt.size() < kMinDocumentTokenCount || (steps.empty() && !options.repeats_passages)) {
-    return list;
-  }
+  if (prompt.size() < kMinDocumentTokenCount) return list;
   const auto is_short = [](const PromptMessage& message) {
     return message.range.end - message.range.begin < kMinDocumentByteCount;
   };
   if (!options.messages.empty() && std::ranges::all_of(options.messages, is_short)) {
-    if (!steps.empty()) list.selection_obstacle = DescribeSelectability(Selectability::kNoDocument);
+    list.selection_obstacle = DescribeSelectability(Selectability::kNoDocument);
     return list;
   }
+  const auto settings = services.cluster.GetSettings();
+  std::vector<SelectionStep> steps;
+  list.selection_obstacle = options.request_obstacle;
+  if (options.request_obstacle.empty()) {
+    steps = ListPermittedSteps(*settings);
+    if (steps.empty()) list.selection_obstacle = DescribeMissingSteps(*settings);
+  }
+  if (steps.empty() && !options.repeats_passages) return list;
   // What is no document is kept whole. So such a prompt exceeds the context limit under every step.
   const int64_t excess_count = std::ssize(prompt) - services.settings.context_token_limit;
   const auto is_exceeded = [&](const SelectionStep& step) {
@@ -162,13 +177,14 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   if (options.repeats_passages) {
     list.variants.front() = {analysis.RepeatBestPassages(), analysis.GetGapTokens()};
   }
-  const double selection_floor = services.cluster.GetSettings()->selection_floor.value_or(1);
+  list.selects_digest = analysis.IsDigestSelected();
+  const double selection_floor = settings->selection_floor.value_or(1);
   // The note would make the model write its phrase into a field, instead of null.
   const TokenInsertion excerpt_note =
       options.has_schema ? TokenInsertion() : analysis.GetExcerptNote();
   std::vector<std::string> obstacles;
   const auto is_suitable = [&](const SelectionStep& step) {
-    return step.is_digest == analysis.IsDigestSelected();
+    return step.is_digest == list.selects_digest;
   };
   const bool has_suitable_step = std::ranges::any_of(steps, is_suitable);
   for (const SelectionStep& step : steps) {
@@ -196,13 +212,16 @@ PromptVariantList ListPromptVariants(const RequestContext& context, std::span<co
   return list;
 }
 
+bool MustReadWhole(const GenerateCall& call) {
+  return std::ranges::all_of(call.prompt_variants, [](const PromptVariant& variant) {
+    return variant.selection_step.empty();
+  });
+}
+
 void ApplyKeyDeadline(const RequestContext& context, GenerateCall& call) {
   const std::chrono::milliseconds deadline(context.principal.whole_document_deadline_ms);
-  const bool is_read_whole = std::ranges::all_of(
-      call.prompt_variants,
-      [](const PromptVariant& variant) { return variant.selection_step.empty(); });
   call.has_key_deadline =
-      is_read_whole && !call.deadline && !call.is_flex &&
+      MustReadWhole(call) && !call.deadline && !call.is_flex &&
       std::cmp_greater_equal(call.header.prompt_tokens_size(), kMinDocumentTokenCount) &&
       deadline > context.services.cluster.GetSettings()->deadline;
   if (call.has_key_deadline) call.deadline = deadline;

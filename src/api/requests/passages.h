@@ -19,7 +19,8 @@ struct ApiServices;
 struct RequestContext;
 
 struct PassageOptions {
-  bool allows_selection = true;
+  // A clause that says which of the request's fields forbids selection, if any does.
+  std::string_view request_obstacle;
   bool forces_passages = false;   // See RoutingOptions.
   bool has_schema = false;        // The answer cannot be free text.
   bool repeats_passages = false;  // Whenever the whole prompt is read.
@@ -30,8 +31,9 @@ struct PassageOptions {
 
 struct PromptVariantList {
   std::vector<PromptVariant> variants;  // In order of preference. The first drops nothing.
-  // A clause that says why no variant is selected, if the selection floor permits one.
+  // A clause that says why no variant is selected. It is empty for a short prompt.
   std::string selection_obstacle;
+  bool selects_digest = false;  // Otherwise the selected variants are passages.
   bool is_interrupted = false;  // By the limits. The request must then be refused.
 };
 
@@ -65,6 +67,9 @@ RoutingOptions BuildRoutingOptions(const RequestContext& context);
 // worker thread.
 PromptVariantList ListPromptVariants(const RequestContext& context, std::span<const TokenId> prompt,
                                      const PassageOptions& options);
+
+// Returns true if no variant of `call` is selected.
+bool MustReadWhole(const GenerateCall& call);
 
 // Gives `call` the whole_document_deadline_ms of the caller's key, if it has no deadline of its own
 // and a long prompt of which no passages can be selected.

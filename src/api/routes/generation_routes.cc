@@ -171,8 +171,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     options.limits = limits;
     PromptVariantList list = ListPromptVariants(context, prompt, options);
     is_selection_interrupted |= list.is_interrupted;
-    selection_obstacle = std::move(list.selection_obstacle);
-    return std::move(list.variants);
+    selection_obstacle = list.selection_obstacle;
+    return list;
   };
   const size_t encoder_byte_count = EstimateEncoderBytes(context, request);
   // A request that is refused or abandoned has no record, whose deletion would erase its

@@ -9,6 +9,7 @@ const DRAIN_COMMENT = ": draining";
 const RETRY_TIMEOUT_MS = 15000;
 const STABLE_RUN_MS = 5000; // A review's stream that stays open this long counts as progress.
 const CHANGE_TIMEOUT_MS = 60000;
+const READ_REASON_COMMENT = /^: read-reason (.+)/;
 const PROGRESS_COMMENT = /^: progress (\S+) (\d+)/;
 const RETRYABLE_CODES = ["unavailable", "too_many_connections"];
 
@@ -240,16 +241,18 @@ export class ClusterClient {
     const headers = { "Idempotency-Key": generateId(), ...options.headers };
     let { responseId } = options;
     let sequenceNumber = -1;
+    let readReason; // Why the prompt must be read whole.
     const run = async (attempt) => {
       const resumePath = `/v1/responses/${responseId}?stream=true&starting_after=${sequenceNumber}`;
       const response = await (responseId
         ? attempt.send("GET", resumePath, undefined, options.headers)
         : attempt.send("POST", "/v1/responses", { ...body, stream: true }, headers));
       const handleComment = async (line) => {
+        readReason = line.match(READ_REASON_COMMENT)?.[1] ?? readReason;
         const progress = line.match(PROGRESS_COMMENT);
         if (progress) {
           attempt.hasProgressed = true;
-          onProgress(Number(progress[1]), Number(progress[2]));
+          onProgress(Number(progress[1]), Number(progress[2]), readReason);
         }
         if (line !== DRAIN_COMMENT) return;
         const { url, isReady } = await this.#selectOtherNode(attempt.nodeUrl);

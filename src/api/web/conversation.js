@@ -297,7 +297,7 @@ export class Conversation {
         this.#matter?.showSharingStatus();
         this.onTurnStored(this);
       }
-      turn.showReadShare(event.seqsplit?.read_share);
+      turn.noteReading(event.seqsplit);
       const isThinking = event.type === "response.reasoning_text.delta";
       turn.setStatus(isThinking ? "Thinking…" : "");
       if (isThinking) turn.appendThinking(event.delta);
@@ -314,8 +314,10 @@ export class Conversation {
           turn.setStatus(`The office's machines are busy. Trying again in ${formatWait(waitMs)}.`),
         onLongerDeadline: (deadlineMs) =>
           turn.setStatus(`Reading this text takes longer: up to ${formatWait(deadlineMs)}.`, 0),
-        onProgress: (share, predictedMs) =>
-          turn.setStatus(`Reading takes about ${formatWait(predictedMs)}.`, share),
+        onProgress: (share, predictedMs, readReason) => {
+          const cause = readReason ? ` The whole text is read, because ${readReason}.` : "";
+          turn.setStatus(`Reading takes about ${formatWait(predictedMs)}.${cause}`, share);
+        },
       });
       turn.finish(response);
       this.#addCheck(this.#loadEvidence(turn, response));

@@ -21,8 +21,9 @@ export class Turn {
   answer = "";
   responseId;
   evidence;
-  outcome = { ending: "unknown" }; // Has a key of END_NOTICES, `readShare`, `hitCount` and `unsearchedCount`, where they apply.
-  #readShare;
+  outcome = { ending: "unknown" }; // Has a key of END_NOTICES, `readShare`, `isDigest`, `hitCount` and `unsearchedCount`, where they apply.
+  #reading = {}; // {readShare, isDigest}. Both are undefined if the model read everything.
+  #readReason;
   #isRenderPending = false; // Text is rendered once a frame, because a stored answer arrives at once.
 
   /** `actions` has `askAgain(turn, question, fields)`, `hasDocuments(turn)` and `exportTurn(turn, format)`. */
@@ -76,15 +77,28 @@ export class Turn {
     Object.assign(this.find("progress"), properties);
   }
 
-  /** `readShare` is undefined if the model read everything. */
-  showReadShare(readShare) {
-    if (readShare === undefined) return;
-    this.#readShare = readShare;
+  /** `fields` is the `seqsplit` object of an event or a response, if it has one. */
+  noteReading(fields) {
+    // A node of release 0.3.1 sends only `read_share`.
+    if (!fields?.read_kind && !fields?.read_share) return;
+    this.#reading = { readShare: fields.read_share, isDigest: fields.read_kind === "digest" || undefined };
+    this.#readReason = fields.read_reason;
+    if (fields.read_kind !== "search_results") this.#showReading(this.#reading);
+  }
+
+  #showReading({ readShare, isDigest }) {
+    if (readShare === undefined) {
+      const text = `Answered from the whole text${this.#readReason ? `, because ${this.#readReason}` : ""}.`;
+      const statement = createElement("p", { className: "muted small read-whole" }, text);
+      return this.find(".scope").replaceChildren(this.actions.hasDocuments(this) ? statement : "");
+    }
     const percent = Math.min(Math.max(Math.round(100 * readShare), 1), 99);
     const askForWhole = () => this.actions.askAgain(this, this.question, { scope: "whole" });
     const notice = createNotice(
       "info",
-      `Answered from selected passages: ${percent}% of the text.`,
+      isDigest
+        ? `Answered from a digest of the key terms: ${percent}% of the text. It can omit items.`
+        : `Answered from selected passages: ${percent}% of the text.`,
       createButton("Show them", () => this.evidence?.highlightPassages(), "link show-read"),
       createButton("Answer from the whole text", askForWhole, "link ask-whole"),
     );
@@ -103,16 +117,17 @@ export class Turn {
       if (thinking && this.find(".thinking").hidden) this.appendThinking(thinking.content[0].text);
       const reason = response.error ? "failed" : (response.seqsplit?.finish_reason ?? response.status);
       const ending = reason in END_NOTICES ? reason : undefined;
-      const readShare = response.seqsplit?.read_share ?? this.#readShare;
+      this.noteReading(response.seqsplit);
       const search = findSearchCall(response);
       const searchOutcome = { hitCount: search?.results.length, unsearchedCount: search?.unsearched_file_count || undefined };
-      this.showOutcome({ ending, readShare, ...searchOutcome }, response.error?.message);
+      this.showOutcome({ ending, ...this.#reading, ...searchOutcome }, response.error?.message);
     });
   }
 
   showOutcome(outcome, text = END_NOTICES[outcome.ending]) {
     this.outcome = outcome;
-    this.showReadShare(outcome.readShare);
+    const isKnownWhole = !["unknown", "failed"].includes(outcome.ending) && outcome.hitCount === undefined;
+    if (outcome.readShare !== undefined || isKnownWhole) this.#showReading(outcome);
     this.find(".ending").replaceChildren(text ? createNotice("warning", text) : "");
   }
 

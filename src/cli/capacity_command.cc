@@ -13,6 +13,7 @@
 #include "cli/model_options.h"
 #include "cluster/planner/capacity.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/selection_floor.h"
 #include "cluster/zones/zone_setting.h"
 #include "plan/weight_agreement.h"
 
@@ -30,7 +31,7 @@ struct CapacityOptions {
   int machine_count = 0;
   MachineOptions machines;
   std::vector<std::string> zones;  // By machine. Two zones of one machine are joined by "+".
-  std::optional<double> selection_floor;
+  std::optional<double> selection_floor = kDefaultSelectionFloor;
   int deadline_ms = 4000;
   Traffic traffic;
   bool skips_search = false;
@@ -49,8 +50,10 @@ Result<ClusterView> ApplyClusterStatus(const CLI::App& parser, CapacityOptions& 
   };
   adopt_field("--deadline-ms", "deadline_ms", options.deadline_ms);
   adopt_field("--accuracy-floor", "accuracy_floor", options.accuracy_floor);
-  if (!options.selection_floor && status.Contains("selection_floor")) {
-    options.selection_floor = status.Get<double>("selection_floor");
+  if (parser.count("--selection-floor") == 0) {
+    options.selection_floor = status.Contains("selection_floor")
+                                  ? std::optional(status.Get<double>("selection_floor"))
+                                  : std::nullopt;
   }
   if (parser.count("--model") == 0) {
     options.model.name = status.Get<std::string>("model");
@@ -124,6 +127,15 @@ Result<Json> BuildReport(const CapacityOptions& options, const Planner& planner,
       {"median_first_token_seconds", ConvertToSeconds(outcome.median_first_token_time)},
       {"p99_first_token_seconds", ConvertToSeconds(outcome.p99_first_token_time)},
       {"mean_planning_ms", elapsed.count() / outcome.planner_call_count}};
+  if (!traffic.selection_step.empty()) {
+    report["selected_on_time_share"] = outcome.selected_on_time_share;
+    const Traffic whole_traffic = ExtractWholeDocumentRequests(traffic);
+    if (const Result<Proposal> whole = ProposeIdlePlan(planner, view, whole_traffic)) {
+      report["whole_document"] = {
+          {"read_token_count", whole_traffic.prompt_token_count},
+          {"idle_first_token_seconds", ConvertToSeconds(whole->predicted_first_token_time)}};
+    }
+  }
   if (const auto agreement = FindWeightAgreement(planner.GetSettings().model)) {
     report["weight_agreement"] = FormatWeightAgreement(*agreement);
   }
@@ -162,6 +174,13 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
                  : fmt::format("token agreement {:.1f}%", 100 * get_number("calibrated_accuracy")));
   if (get_number("selection_seconds") > 0)
     fmt::print("Selecting passages takes {:.2f} s of that time\n", get_number("selection_seconds"));
+  if (report.contains("whole_document")) {
+    const Json& whole = report["whole_document"];
+    fmt::print(
+        "The {:.0f}% of requests about a whole document read {} tokens, and start after {:.2f} s\n",
+        100 * options.traffic.whole_document_share, whole.at("read_token_count").get<int>(),
+        whole.at("idle_first_token_seconds").get<double>());
+  }
   if (report.contains("weight_agreement")) {
     fmt::print("{}\n", DescribeWeightAgreement(report["weight_agreement"]));
   }
@@ -177,6 +196,8 @@ void PrintReport(const CapacityOptions& options, const Json& report) {
     return report.at(key).is_null() ? fmt::format("{} are not enough", kMaxSizedMachineCount)
                                     : report.at(key).dump();
   };
+  if (report.contains("selected_on_time_share"))
+    fmt::print("The next three lines count only the requests that are not read whole.\n");
   fmt::print("Capacity: {:.0f} requests an hour with 99% on time\n",
              get_number("max_requests_per_hour"));
   fmt::print("Machines needed for the deadline when idle: {}\n",
@@ -277,11 +298,13 @@ CommandAction DefineCapacityCommand(CLI::App& parser) {
   add_number("--prompt-tokens", traffic.prompt_token_count, 1, 1e7, "Length of each prompt");
   add_number("--answer-tokens", traffic.answer_token_count, 1, 1e6, "Length of each answer");
   add_number("--requests-per-hour", traffic.requests_per_hour, 0.01, 1e8, "Mean arrival rate");
+  add_number("--whole-document-share", traffic.whole_document_share, 0, 1,
+             "Share of requests that passages cannot answer, such as summaries");
   add_number("--simulated-requests", traffic.simulated_request_count, 100, 1e7, "Arrivals a run");
   add_number("--deadline-ms", options->deadline_ms, 1, 1e8, "First-token deadline");
   add_number("--accuracy-floor", options->accuracy_floor, 0, 1, "Lowest calibrated accuracy");
   add_number("--selection-floor", options->selection_floor, 0, 1,
-             "Lowest share of the whole contract's score that passages may keep");
+             "Lowest share of the whole contract's score that passages may keep; 1: none");
   parser.add_option("--calibration-file", options->calibration_path, "From `seqsplit calibrate`")
       ->excludes(parser.add_flag("--borrow-calibration", options->borrows_calibration,
                                  "Assume the default model's compression settings"));

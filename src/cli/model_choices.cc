@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cluster/planner/cost_model.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/selection_floor.h"
 #include "model/model.h"
 
 namespace seqsplit {
@@ -31,17 +31,20 @@ double ComputeMeanScore(const SelectionStep& step) {
   return score_sum / question_count;
 }
 
-void AppendChoice(const ClusterView& view, Traffic traffic, PlannerSettings settings,
-                  const std::optional<SelectionStep>& step, std::vector<ModelChoice>& choices) {
-  ModelChoice choice{
-      .model_name = settings.calibration.model_name,
-      .selection_step = step,
-      .score = step ? ComputeMeanScore(*step) : settings.calibration.whole_document_score,
-      .whole_document_score = settings.calibration.whole_document_score};
-  settings.selection_floor = choice.GetSelectionFloor();
-  traffic = ApplySelectionFloor(settings, traffic);
-  // The floor of this step also permits a smaller one, or the prompt is too short to select from.
-  if (step && traffic.selection_step != step->name) return;
+void AppendChoice(const ClusterView& view, Traffic traffic, const PlannerSettings& settings,
+                  std::vector<ModelChoice>& choices) {
+  const CalibrationTable& table = settings.calibration;
+  ModelChoice choice{.model_name = table.model_name,
+                     .selection_floor = settings.selection_floor,
+                     .score = table.whole_document_score,
+                     .whole_document_score = table.whole_document_score};
+  if (settings.selection_floor) {
+    traffic = ApplySelectionFloor(settings, traffic);
+    if (traffic.selection_step.empty()) return;
+    choice.selection_step =
+        *std::ranges::find(table.selection_steps, traffic.selection_step, &SelectionStep::name);
+    choice.score = ComputeMeanScore(*choice.selection_step);
+  }
   traffic.simulated_request_count = kSimulatedRequestCount;
   const Planner planner(settings);
   const Result<Proposal> idle = ProposeIdlePlan(planner, view, traffic);
@@ -61,11 +64,6 @@ std::string DescribeWorstTask(const ModelChoice& choice) {
 
 }  // namespace
 
-std::optional<double> ModelChoice::GetSelectionFloor() const {
-  if (!selection_step) return std::nullopt;
-  return std::floor(100 * selection_step->score) / 100;
-}
-
 std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic& traffic,
                                           int64_t memory_limit_bytes,
                                           const std::string& model_name) {
@@ -79,19 +77,19 @@ std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic
     settings.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte;
     settings.model.model_hash = table->model_hash;
     if (traffic.prompt_token_count < settings.model.max_position_count) {
-      AppendChoice(view, traffic, settings, std::nullopt, choices);
+      AppendChoice(view, traffic, settings, choices);
     }
-    for (const SelectionStep& step : table->selection_steps) {
-      AppendChoice(view, traffic, settings, step, choices);
-    }
+    settings.selection_floor = SuggestSelectionFloor(*table);
+    if (settings.selection_floor) AppendChoice(view, traffic, settings, choices);
   }
   // Passages serve only questions about clauses, so they never rank above the whole contract.
   std::ranges::stable_sort(choices, std::greater(), [](const ModelChoice& choice) {
     return std::min(choice.score, choice.whole_document_score);
   });
   const auto recommended = std::ranges::find_if(choices, [&](const ModelChoice& choice) {
+    const double required_share = choice.selection_step ? 1 - traffic.whole_document_share : 1;
     return choice.memory_bytes <= memory_limit_bytes &&
-           choice.on_time_share >= kMinRecommendedOnTimeShare;
+           choice.on_time_share >= kMinRecommendedOnTimeShare * required_share;
   });
   if (recommended != choices.end()) recommended->is_recommended = true;
   return choices;
@@ -106,16 +104,19 @@ void PrintModelChoices(std::span<const ModelChoice> choices, const Traffic& traf
                choice.is_recommended ? '*' : ' ', number++, choice.model_name,
                step ? 100 * step->share : 100, static_cast<double>(choice.memory_bytes) / 1e9,
                ConvertToSeconds(choice.idle_first_token_time), 100 * choice.on_time_share,
-               100 * choice.score, step ? fmt::format("{:.2f}", *choice.GetSelectionFloor()) : "",
+               100 * choice.score, step ? fmt::format("{:.2f}", *choice.selection_floor) : "",
                DescribeWorstTask(choice));
   }
   fmt::print(
       "\nTimes are predicted for {}-token contracts; on time means within {:g} s at {:g} requests "
-      "an hour.\nFloor is the share of the whole contract's score that passages keep.\n",
-      traffic.prompt_token_count, ConvertToSeconds(traffic.deadline), traffic.requests_per_hour);
+      "an hour,\nof which {:.0f}% are about the whole contract. The other columns are of a "
+      "question "
+      "about a clause.\nFloor is the share of the whole contract's score that passages keep.\n",
+      traffic.prompt_token_count, ConvertToSeconds(traffic.deadline), traffic.requests_per_hour,
+      100 * traffic.whole_document_share);
   const auto best = std::ranges::find(choices, true, &ModelChoice::is_recommended);
   if (best != choices.end()) {
-    const std::optional<double> floor = best->GetSelectionFloor();
+    const std::optional<double> floor = best->selection_floor;
     fmt::print("Recommended (*): --model {}{}\n", best->model_name,
                floor ? fmt::format(" --selection-floor {:.2f}", *floor) : "");
   } else if (!choices.empty()) {
@@ -129,7 +130,7 @@ nlohmann::ordered_json FormatModelChoices(std::span<const ModelChoice> choices) 
   using Json = nlohmann::ordered_json;
   Json rows = Json::array();
   for (const ModelChoice& choice : choices) {
-    const std::optional<double> floor = choice.GetSelectionFloor();
+    const std::optional<double> floor = choice.selection_floor;
     rows.push_back({{"model", choice.model_name},
                     {"selection_floor", floor ? Json(*floor) : Json()},
                     {"memory_bytes", choice.memory_bytes},

@@ -14,21 +14,20 @@ namespace seqsplit {
 
 struct ModelChoice {
   std::string model_name;
-  std::optional<SelectionStep> selection_step;  // Nothing if whole documents are read.
-  int64_t memory_bytes = 0;                     // Of the weights and one request, on one machine.
+  // These two are nothing if whole documents are read. The step is that of the shortest passages.
+  std::optional<double> selection_floor;
+  std::optional<SelectionStep> selection_step;
+  int64_t memory_bytes = 0;  // Of the weights and one request, on one machine.
   Duration idle_first_token_time{0};
   double on_time_share = 0;
   double score = 0;  // The share of correct answers.
   double whole_document_score = 0;
   bool is_recommended = false;
-
-  // Returns the highest floor in hundredths that permits the step.
-  std::optional<double> GetSelectionFloor() const;
 };
 
 // Returns the choices of `model_name`, or of all models, best first. It
 // recommends the first that fits `memory_limit_bytes` and meets the deadline for most of `traffic`,
-// if any does.
+// if any does. With selection, requests about a whole document may wait.
 std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic& traffic,
                                           int64_t memory_limit_bytes,
                                           const std::string& model_name = "");

@@ -64,12 +64,16 @@ std::optional<ModelChoice> AskForModelChoice(const std::string& model_name, int 
                  1];
 }
 
-void PrintDeadlineProposals(const ModelShape& shape, int thread_count, Duration deadline) {
+void PrintDeadlineProposals(const ModelShape& shape, int thread_count, Duration deadline,
+                            double selection_floor) {
   PlannerSettings settings{
       shape, FindBuiltInCalibrationTable(shape.model_hash).value_or(CalibrationTable())};
   settings.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte;
+  settings.selection_floor = selection_floor;
   const Planner planner(settings);
-  const Traffic traffic = LimitToContext({.deadline = deadline}, shape);
+  Traffic traffic = ApplySelectionFloor(settings, LimitToContext({.deadline = deadline}, shape));
+  // A digest takes longer than passages.
+  if (!traffic.digest_step.empty()) traffic = ExtractWholeDocumentRequests(traffic);
   const ClusterView machines = DescribeMachines({}, thread_count);
   for (const int machine_count : {2, 3, kDefaultMachineCount}) {
     const Result<Proposal> idle =

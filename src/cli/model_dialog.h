@@ -13,8 +13,9 @@ namespace seqsplit {
 std::optional<ModelChoice> AskForModelChoice(const std::string& model_name, int thread_count,
                                              Duration deadline);
 
-// Prints the deadlines with which a few machines like this one read whole contracts, where
-// `deadline` is too short for that.
-void PrintDeadlineProposals(const ModelShape& shape, int thread_count, Duration deadline);
+// Prints the deadlines with which a few machines like this one start every selected request,
+// or read whole contracts if the floor permits no selection, where `deadline` is too short.
+void PrintDeadlineProposals(const ModelShape& shape, int thread_count, Duration deadline,
+                            double selection_floor);
 
 }  // namespace seqsplit

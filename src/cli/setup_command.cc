@@ -25,6 +25,7 @@
 #include "cli/node_options.h"
 #include "cli/toml_options.h"
 #include "cluster/cluster_settings.h"
+#include "cluster/selection_floor.h"
 #include "net/certificate.h"
 #include "net/secret_check.h"
 #include "node/administration.h"
@@ -251,9 +252,9 @@ void ChooseModel(CLI::App& parser, const NodeOptions& options) {
       AskForModelChoice(options.settings.model, options.settings.thread_count, deadline);
   if (!choice) return;
   SetOptionUnlessGiven(parser, "--model", choice->model_name);
-  if (const std::optional<double> floor = choice->GetSelectionFloor()) {
-    SetOptionUnlessGiven(parser, "--selection-floor", fmt::to_string(*floor));
-  }
+  // At the default floor too, a prompt is read whole if that meets the deadline.
+  if (choice->selection_floor.value_or(1) < kDefaultSelectionFloor)
+    SetOptionUnlessGiven(parser, "--selection-floor", fmt::to_string(*choice->selection_floor));
   if (choice->idle_first_token_time > deadline && parser.count("--deadline-ms") == 0) {
     const auto deadline_ms =
         SuggestDeadline(choice->idle_first_token_time) / std::chrono::milliseconds(1);
@@ -335,7 +336,10 @@ Status InitializeCluster(CLI::App& parser, NodeOptions& options,
   if (restore) restore->PrintOutcome();
   SEQSPLIT_RETURN_IF_ERROR(FinishSetup(options));
   if (proposes_settings) {
-    PrintDeadlineProposals(assets.model->config.shape, settings.thread_count, GetDeadline(parser));
+    PrintDeadlineProposals(assets.model->config.shape, settings.thread_count, GetDeadline(parser),
+                           parser.count("--selection-floor") > 0
+                               ? parser.get_option("--selection-floor")->as<double>()
+                               : kDefaultSelectionFloor);
   }
   fmt::print(
       "Answers need two machines. Run this on each of the others, and keep it secret:\n\n    {}",

@@ -23,15 +23,23 @@ struct Traffic {
   Duration deadline = std::chrono::seconds(4);
   double requests_per_hour = 300;
   int simulated_request_count = 1500;
-  std::string selection_step;    // Set if the prompts are selected from longer ones.
-  int document_token_count = 0;  // The length of those.
+  // Of requests such as summaries, which passages cannot answer.
+  double whole_document_share = 1.0 / 3;
+
+  // ApplySelectionFloor sets the other fields.
+  std::string selection_step;    // Set if prompt_token_count is that of passages.
+  int document_token_count = 0;  // The length of their whole prompt.
+  std::string digest_step;       // Without it, requests about a whole document read all of it.
+  int digest_token_count = 0;
 };
 
-// Returns `traffic` with the shortest prompts that the selection floor permits.
+// Returns `traffic` with the shortest passages and digests that the selection floor permits.
 Traffic ApplySelectionFloor(const PlannerSettings& settings, Traffic traffic);
 
 struct TrafficOutcome {
   double on_time_share = 0;  // A refusal is a miss.
+  // With selection, it omits the requests that are read whole. kTargetOnTimeShare applies to it.
+  double selected_on_time_share = 0;
   // Of the admitted requests.
   Duration median_first_token_time{0};
   Duration p99_first_token_time{0};
@@ -43,9 +51,12 @@ struct TrafficOutcome {
 Duration PredictSelectionTime(const Planner& planner, const ClusterView& view,
                               const Traffic& traffic);
 
-// Returns the fastest plan on the idle cluster, regardless of the deadline.
+// Returns the fastest plan for prompt_token_count on the idle cluster, regardless of the deadline.
 Result<Proposal> ProposeIdlePlan(const Planner& planner, const ClusterView& view,
                                  const Traffic& traffic);
+
+// Returns `traffic` with only its requests about a whole document, as prompt_token_count.
+Traffic ExtractWholeDocumentRequests(Traffic traffic);
 
 // Runs the planner over simulated arrivals, in which every prediction comes true.
 TrafficOutcome SimulateTraffic(const Planner& planner, const ClusterView& view,

@@ -81,7 +81,7 @@ struct SelectionStep {
   int prompt_token_count = 0;  // The mean length of the whole prompts that were scored.
   // The compression step that the answers were scored with, or "lossless".
   std::string compression_name;
-  // The mean of ComputeKeptScore over `tasks`. The selection floor applies to it.
+  // The mean of ComputeKeptScore over `tasks`; for a digest, that of all tasks' requests together.
   double score = 0;
   std::vector<TaskScore> tasks;
   // The same measure with BuildSevenBitStep of that compression step. Without it, the passages

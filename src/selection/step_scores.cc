@@ -76,16 +76,19 @@ Result<double> PromptAnalysis::CheckStepScore(const SelectionStep& step, double 
   const RequiredScores required =
       step.ranking ? ListRequiredScores(step, has_schema)
                    : RequiredScores{.task = std::string(GetScoredTaskName(search.kind))};
+  double max_score = 1;
   if (!required.task.empty()) {
     const auto task = std::ranges::find(step.tasks, required.task, &TaskScore::task);
     if (task == step.tasks.end() || ComputeKeptScore(*task) < selection_floor)
       return MakeMissingScoreError(step, required.task);
+    // A digest's step.score is of all kinds together, so a gain can hide this kind's loss.
+    if (step.is_digest) max_score = ComputeKeptScore(*task);
   }
-  if (required.conditions.empty()) return 1;
+  if (required.conditions.empty()) return max_score;
   const auto score = step.condition_scores.find(required.conditions);
   if (score == step.condition_scores.end() || score->second < selection_floor)
     return MakeMissingScoreError(step, required.conditions);
-  return score->second;
+  return std::min(max_score, score->second);
 }
 
 }  // namespace seqsplit

@@ -193,5 +193,24 @@ TEST(RequestItemsTest, SplitsListsButNotProse) {
   EXPECT_THAT(ListRequestItems("Summarize this, please."), IsEmpty());
 }
 
+TEST_F(DigestTest, RequestNeedsAndStatesTheScoreOfItsOwnKind) {
+  SelectionStep step{.prompt_token_count = 50000,
+                     .score = 1,
+                     .tasks = {{"summary", 20, 0.5, 0.48}, {"risk review", 20, 0.5, 0.4}},
+                     .ranking = RankingIdentity{.version = kDigestVersion},
+                     .is_digest = true};
+  const std::string request = "Summarize this agreement.";
+  EXPECT_DOUBLE_EQ(AnalyzeRequest(request).CheckStepScore(step, 0.95).value_or(0), 0.96);
+  const PromptAnalysis follow_up =
+      AnalyzeRequest("Who pays?", {{"assistant", "The Buyer."}, {"user", request}});
+  EXPECT_FALSE(follow_up.CheckStepScore(step, 0.95));
+  step.condition_scores["follow-up"] = 1;
+  EXPECT_DOUBLE_EQ(follow_up.CheckStepScore(step, 0.95).value_or(0), 0.96);
+  for (const RequestKind kind : {RequestKind::kRiskReview, RequestKind::kChronology}) {
+    kind_ = kind;
+    EXPECT_FALSE(AnalyzeRequest(request).CheckStepScore(step, 0.95));
+  }
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -1,5 +1,6 @@
 """Runs pytest on one job, and collects its results before its directory is deleted."""
 
+import contextlib
 import re
 import shutil
 import sys
@@ -86,7 +87,8 @@ def run_pytest(
         )
         result = JobResult(job, command_result, shutil.disk_usage(directory).free)
         result.output = read_shortened_text(output_path, MAX_OUTPUT_SIZE)
-        if junit_path.exists():
+        # A killed pytest leaves no report or a partial one, and its exit code fails the job.
+        with contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
             add_junit_results(junit_path, result)
         if command_result.exit_code not in (0, NO_TESTS_EXIT_CODE) and not result.failures:
             cause = f"pytest exited with code {command_result.exit_code}"

@@ -64,7 +64,7 @@ int CountRequiredTokens(const AnalyzedPrompt& prompt) {
 std::string_view DescribeSelectability(Selectability selectability) {
   switch (selectability) {
     case Selectability::kSelectable:
-      return "the question is about clauses of the document";
+      return "the request can be answered from a part of the document";
     case Selectability::kNoDocument:
       return "no user message holds a document";
     case Selectability::kNoQuestion:

@@ -79,7 +79,8 @@ Result<std::vector<double>> MeasureRequest(const Options& options, const Tokeniz
     if (ranges.empty()) {
       fmt::print(stderr, "no digest of {} tokens for {}: {}\n", token_budget,
                  request.Get<std::string>("id"),
-                 DescribeSelectability(analysis.GetSelectability()));
+                 analysis.IsDigestSelected() ? "it drops nothing or does not fit"
+                                             : DescribeSelectability(analysis.GetSelectability()));
     }
     if (options.prints_digests) {
       const std::string digest = tokenizer.DecodeTokens(

@@ -21,7 +21,7 @@ struct Options {
   std::filesystem::path documents_directory;
   std::filesystem::path labels_path;
   std::filesystem::path output_path;
-  std::vector<double> weight_decays = {0.1};
+  std::vector<double> weight_decays = {0.3};
   int thread_count = 8;
 };
 
@@ -75,6 +75,7 @@ ProbeHead FitHead(std::span<const LabelledDocument> documents, size_t head_index
 // Returns the share of the salient sentences that are among the best kKeptByteCount bytes.
 double MeasureRecall(const LabelledDocument& document, size_t head_index, const ProbeHead& head) {
   std::vector<double> densities;
+  densities.reserve(document.features.size());
   for (size_t row = 0; row < document.features.size(); ++row) {
     densities.push_back(
         ComputeSalience(head, document.features[row]) /

@@ -18,12 +18,14 @@ constexpr size_t kEmbeddingSize = 384;
 // The fit gives both classes the same weight, and about a tenth of the sentences are salient.
 constexpr double kPriorLogit = -2.2;
 
-// Fit the regressions again after any change.
+// Fit the regressions again after any change to these two.
+constexpr char kPeriodPattern[] =
+    R"((?:\d|one|two|three|four|five|six|seven|eight|nine|ten|twelve|teen|ty|\*\])\)?[ -]+)"
+    R"((?:business |calendar |working |consecutive |full )?(?:hour|day|week|month|year|quarter)|anniversary)";
 constexpr std::string_view kFeaturePatterns[] = {
     R"((?:\$|£|€)\s?[\d[*_]|dollars|\b(?:USD|EUR|GBP))",
     R"(\d\s?%|per ?cent)",
-    R"((?:\d|one|two|three|four|five|six|seven|eight|nine|ten|twelve|teen|ty|\*\])\)?[ -]+)"
-    R"((?:business |calendar |working |consecutive |full )?(?:hour|day|week|month|year|quarter)|anniversary)",
+    kPeriodPattern,
     R"((?:january|february|march|april|may|june|july|august|september|october|november|december),? \d|\d/\d+/\d)",
     R"(\[\s?\*|\*\*\*)",
     R"(\b(?:monthly|quarterly|annually|annual|each (?:calendar )?(?:month|quarter|year)|per (?:month|year|annum))\b)",
@@ -58,6 +60,7 @@ std::vector<float> MatchFeaturePatterns(std::string_view text) {
     return patterns;
   }();
   std::vector<float> flags;
+  flags.reserve(kPatterns.size());
   for (const TextPattern& pattern : kPatterns) flags.push_back(pattern.OccursIn(text) ? 1 : 0);
   return flags;
 }
@@ -76,6 +79,7 @@ const std::vector<ProbeHead>& GetBuiltInHeads() {
     const nlohmann::json json = nlohmann::json::parse(GetSalienceWeightsText());
     const JsonFields fields(json, "salience_weights.json");
     std::vector<ProbeHead> heads;
+    heads.reserve(kSalienceNames.size());
     for (const std::string_view name : kSalienceNames)
       heads.push_back(DecodeProbeHead(fields.GetObject(std::string(name))));
     return heads;

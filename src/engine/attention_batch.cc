@@ -54,41 +54,32 @@ int AttentionBatch::GetWindowTokenCount() const {
                                            : std::numeric_limits<int>::max();
 }
 
-std::span<const KvBlock> AttentionBatch::TakeRemainingBlocks(Tile& tile,
-                                                             AttentionState& state) const {
+KvBlockList AttentionBatch::TakeRemainingBlocks(Tile& tile, AttentionState& state) const {
   const int window_token_count = GetWindowTokenCount();
-  auto blocks = tile.cache->GetCompleteBlocks(kv_layer_, tile.kv_head, tile.first_position);
-  if (blocks.empty()) return blocks;
-  blocks =
-      blocks.first(std::clamp<size_t>(window_token_count / kBlockTokenCount, 1, blocks.size()));
+  const KvBlockList blocks =
+      tile.cache->ListAttendedBlocks(kv_layer_, tile.kv_head, tile.first_position);
+  if (blocks.GetCount() == 0) return blocks;
+  const int end = std::clamp(window_token_count / kBlockTokenCount, 1, blocks.GetCount());
   if (tile.folded_block_count == 0) {
     state.Start(tile.queries, runtime_.shape.GetHeadSize(layer_),
                 runtime_.model.config.GetScoreMultiplier(layer_));
-    state.FoldCausal(blocks.front(), tile.first_position % kBlockTokenCount, window_token_count);
+    state.FoldCausal(blocks.Slice(0, 1), tile.first_position % kBlockTokenCount,
+                     window_token_count);
     tile.folded_block_count = 1;
   }
-  return blocks.subspan(std::exchange(tile.folded_block_count, blocks.size()));
+  return blocks.Slice(std::exchange(tile.folded_block_count, end), end);
 }
 
 void AttentionBatch::FinishTile(const Tile& tile, AttentionState& state) const {
   const int window_token_count = GetWindowTokenCount();
-  const auto blocks = tile.cache->GetBlocks(kv_layer_, tile.kv_head, tile.first_position);
-  const int decoded_count = std::ssize(blocks);
-  const int block_count = decoded_count + tile.cache->CountEncodedBlocks(kv_layer_, tile.kv_head);
-  for (int index = tile.folded_block_count; index < block_count; ++index) {
+  const KvBlockList blocks =
+      tile.cache->ListAttendedBlocks(kv_layer_, tile.kv_head, tile.first_position);
+  for (int index = tile.folded_block_count; index < blocks.GetCount(); ++index) {
     const int distance = index * kBlockTokenCount;
     // The first position of the tile's block sees furthest back.
     if (distance - (kBlockTokenCount - 1) >= window_token_count) break;
-    const KvBlock block =
-        index < decoded_count
-            ? blocks[index]
-            : tile.cache->LoadEncodedBlock(kv_layer_, tile.kv_head, index - decoded_count);
-    if (index < window_token_count / kBlockTokenCount) {
-      state.Fold({&block, 1});
-    } else {
-      state.FoldCausal(block, distance + tile.first_position % kBlockTokenCount,
-                       window_token_count);
-    }
+    state.FoldCausal(blocks.Slice(index, index + 1),
+                     distance + tile.first_position % kBlockTokenCount, window_token_count);
   }
   state.Finish(tile.queries);
   runtime_.integrity.RecordCheck(state.WereBlocksIntact(), "cached rows");
@@ -136,7 +127,7 @@ bool AttentionBatch::FoldOwnRows() {
   PrepareTiles();
   return runtime_.RunUntilYield(std::ssize(tiles_), started_tile_count_, [&](int index) {
     const auto blocks = TakeRemainingBlocks(tiles_[index], states_[index]);
-    if (!blocks.empty()) states_[index].Fold(blocks);
+    if (blocks.GetCount() > 0) states_[index].Fold(blocks);
   });
 }
 

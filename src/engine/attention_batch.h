@@ -43,7 +43,7 @@ class AttentionBatch {
     int first_position = 0;
     MatrixView<float> queries;
     int cost = 0;
-    size_t folded_block_count = 0;
+    int folded_block_count = 0;
     TokenTree* tree = nullptr;
   };
 
@@ -55,7 +55,7 @@ class AttentionBatch {
 
   // Starts `state` if the tile has folded nothing, and returns the remaining blocks of which every
   // query in the tile's block sees every row.
-  std::span<const KvBlock> TakeRemainingBlocks(Tile& tile, AttentionState& state) const;
+  KvBlockList TakeRemainingBlocks(Tile& tile, AttentionState& state) const;
 
   void CompleteTile(Tile& tile, AttentionState& state) const;
   void CompleteTreeTile(const Tile& tile, AttentionState& state) const;

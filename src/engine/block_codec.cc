@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <span>
 #include <utility>
@@ -10,7 +11,9 @@
 #include "engine/gaussian_quantizer.h"
 #include "engine/row_clusters.h"
 #include "kernels/checksum.h"
+#include "kernels/level_rows.h"
 #include "kernels/portable_math.h"
+#include "kernels/prefetch.h"
 #include "kernels/row_operations.h"
 
 namespace seqsplit {
@@ -18,16 +21,54 @@ namespace {
 
 static_assert(kBlockTokenCount == kKvBlockRowCount);
 
-// Of a mean of `row_count` rows, from 1 to kBlockTokenCount.
-float GetLogitBias(int row_count) {
+// Element i is the bias of a mean of i rows. Any byte is an index.
+const std::array<float, 256>& GetLogitBiases() {
   static const auto kBiases = [] {
-    std::array<float, kBlockTokenCount> biases;
-    for (int index = 0; index < kBlockTokenCount; ++index) {
-      biases[index] = static_cast<float>(ComputeLog(index + 1));
+    std::array<float, 256> biases{};
+    for (int row_count = 1; row_count <= kBlockTokenCount; ++row_count) {
+      biases[row_count] = static_cast<float>(ComputeLog(row_count));
     }
     return biases;
   }();
-  return kBiases[row_count - 1];
+  return kBiases;
+}
+
+float ReadFloat(const char* input) {
+  float value = 0;
+  std::memcpy(&value, input, sizeof(value));
+  return value;
+}
+
+float ReadBfloat16(const char* input) {
+  uint16_t bits = 0;
+  std::memcpy(&bits, input, sizeof(bits));
+  return std::bit_cast<float>(uint32_t{bits} << 16);
+}
+
+// Returns whether a received scale is small enough that attention over its row stays finite.
+bool IsValidScale(float scale) { return scale >= 0 && scale < 1e12F; }
+
+bool IsValidCacheVector(const char* input, int head_size) {
+  return IsValidScale(ReadFloat(input)) &&
+         std::memchr(input + sizeof(float), INT8_MIN, head_size) == nullptr;
+}
+
+// Calls use_segment(first_row, segment) for each mean and its rows. `encoding` HasQuantizedRows.
+template <typename UseSegment>
+void ForEachSegment(const char* input, const BlockEncoding& encoding, int head_size,
+                    const UseSegment& use_segment) {
+  const int row_count = encoding.GetRowCount();
+  const bool has_clusters = encoding.HasClusters();
+  const int segment_row_count = has_clusters ? row_count : encoding.segment_token_count;
+  LevelRows segment = {.bytes = input + (has_clusters ? CountClusterSizeBytes(encoding) : 0),
+                       .bit_count = encoding.row_bit_count,
+                       .head_size = head_size,
+                       .levels = GaussianQuantizer::Get(encoding.row_bit_count).GetLevels()};
+  for (int first_row = 0; first_row < row_count; first_row += segment_row_count) {
+    segment.row_count = std::min(segment_row_count, row_count - first_row);
+    use_segment(first_row, segment);
+    segment.bytes += segment.CountBytes();
+  }
 }
 
 // A constant head size lets the compiler unroll and vectorise the loops over a row.
@@ -65,32 +106,6 @@ class BlockCodec {
     }
   }
 
-  static bool DecodeRows(const char* input, const BlockEncoding& encoding,
-                         std::span<QuantizedKvRow> rows, float* logit_biases) {
-    if (encoding.HasClusters()) {
-      for (size_t index = 0; index < rows.size(); ++index) {
-        const auto size = static_cast<uint8_t>(input[index]);
-        if (size == 0 || size > kBlockTokenCount) return false;
-        logit_biases[index] = GetLogitBias(size);
-      }
-      input += CountClusterSizeBytes(encoding);
-      return DecodeSegment(input, encoding.row_bit_count, rows);
-    }
-    if (encoding.HasQuantizedRows()) {
-      for (size_t first = 0; first < rows.size(); first += encoding.segment_token_count) {
-        const size_t row_count =
-            std::min<size_t>(encoding.segment_token_count, rows.size() - first);
-        if (!DecodeSegment(input, encoding.row_bit_count, rows.subspan(first, row_count)))
-          return false;
-      }
-      return true;
-    }
-    if (encoding.row_bit_count == 0)
-      std::fill_n(logit_biases, rows.size(), GetLogitBias(encoding.segment_token_count));
-    return std::ranges::all_of(rows,
-                               [&](QuantizedKvRow& row) { return DecodeCacheRow(input, row); });
-  }
-
  private:
   struct alignas(64) FloatRow {
     std::array<float, kHeadSize> key;
@@ -104,10 +119,10 @@ class BlockCodec {
   }
 
   static bool DecodeCacheVector(const char*& input, float& scale, int8_t* codes) {
-    std::memcpy(&scale, input, sizeof(scale));
-    std::memcpy(codes, input + sizeof(scale), kHeadSize);
-    input += sizeof(scale) + kHeadSize;
-    return IsValidScale(scale) && std::memchr(input - kHeadSize, INT8_MIN, kHeadSize) == nullptr;
+    const char* vector = std::exchange(input, input + sizeof(scale) + kHeadSize);
+    scale = ReadFloat(vector);
+    std::memcpy(codes, vector + sizeof(scale), kHeadSize);
+    return IsValidCacheVector(vector, kHeadSize);
   }
 
   static FloatRow Dequantize(const QuantizedKvRow& row) {
@@ -168,15 +183,6 @@ class BlockCodec {
       first += size;
     }
   }
-
-  // Reads a mean, and each row's difference from it.
-  static bool DecodeSegment(const char*& input, int bit_count, std::span<QuantizedKvRow> rows) {
-    QuantizedKvRow quantized_mean;
-    if (!DecodeCacheRow(input, quantized_mean)) return false;
-    const FloatRow mean = Dequantize(quantized_mean);
-    return GaussianQuantizer::Get(bit_count).DecodeRows(input, kHeadSize,
-                                                        {mean.key.data(), mean.value.data()}, rows);
-  }
 };
 
 template <int kHeadSize = kMinHeadSize, typename Function>
@@ -214,28 +220,82 @@ void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_s
   std::memcpy(output + byte_count, &checksum, sizeof(checksum));
 }
 
-bool BlockDecoder::DecodeRows(const char* input, const BlockEncoding& encoding, int first_row) {
+bool IsWellFormedBlock(const char* input, const BlockEncoding& encoding, int head_size) {
+  bool is_valid = true;
+  const auto check_cache_rows = [&](const char* vector, int row_count) {
+    for (int index = 0; index < 2 * row_count; ++index, vector += sizeof(float) + head_size)
+      is_valid &= IsValidCacheVector(vector, head_size);
+  };
+  if (!encoding.HasQuantizedRows()) {
+    check_cache_rows(input, encoding.GetRowCount());
+    return is_valid;
+  }
+  if (encoding.HasClusters()) {
+    for (const uint8_t size : std::span(input, encoding.GetRowCount()))
+      is_valid &= size != 0 && size <= kBlockTokenCount;
+  }
+  ForEachSegment(input, encoding, head_size, [&](int, const LevelRows& segment) {
+    check_cache_rows(segment.bytes, 1);
+    const char* vector = segment.bytes + GetCacheRowByteCount(head_size);
+    const int vector_size = LevelRows::CountVectorBytes(head_size, segment.bit_count);
+    for (int index = 0; index < 2 * segment.row_count; ++index, vector += vector_size)
+      is_valid &= IsValidScale(ReadBfloat16(vector));
+  });
+  return is_valid;
+}
+
+void BlockDecoder::DecodeRows(const char* input, const BlockEncoding& encoding, int first_row,
+                              const char* next_input) {
+  const int head_size = head_size_;
   const int row_count = encoding.GetRowCount();
   row_mask_ |= UINT64_MAX >> (kKvBlockRowCount - row_count) << first_row;
-  return SelectCodec(head_size_, [&](auto codec) {
-    return codec.DecodeRows(input, encoding, std::span(rows_).subspan(first_row, row_count),
-                            &logit_biases_[first_row]);
+  const std::array<float, 256>& logit_biases = GetLogitBiases();
+  if (encoding.HasClusters()) {
+    for (int index = 0; index < row_count; ++index)
+      rows_.logit_biases[first_row + index] = logit_biases[static_cast<uint8_t>(input[index])];
+  } else {
+    std::fill_n(rows_.logit_biases + first_row, row_count,
+                encoding.row_bit_count == 0 ? logit_biases[encoding.segment_token_count] : 0);
+  }
+
+  if (!encoding.HasQuantizedRows()) {
+    const int row_size = GetCacheRowByteCount(head_size);
+    for (int row = first_row; row < first_row + row_count; ++row, input += row_size) {
+      const char* value = input + row_size / 2;
+      rows_.key_scales[row] = ReadFloat(input);
+      rows_.key_codes[row] = reinterpret_cast<const int8_t*>(input + sizeof(float));
+      rows_.value_scales[row] = ReadFloat(value);
+      rows_.value_codes[row] = reinterpret_cast<const int8_t*>(value + sizeof(float));
+    }
+    for (int offset = 0; offset < row_count * row_size; offset += kCacheLineByteCount)
+      PrefetchLine(next_input + offset);
+    return;
+  }
+  int8_t* const key_codes = codes_;
+  int8_t* const value_codes = codes_ + kKvBlockRowCount * head_size;
+  for (int row = first_row; row < first_row + row_count; ++row) {
+    rows_.key_codes[row] = key_codes + row * head_size;
+    rows_.value_codes[row] = value_codes + row * head_size;
+  }
+  ForEachSegment(input, encoding, head_size, [&](int segment_row, LevelRows segment) {
+    const int row = first_row + segment_row;
+    segment.next_bytes = next_input + (segment.bytes - input);
+    RequantizeLevelRows(segment, {rows_.key_scales + row, key_codes + row * head_size},
+                        {rows_.value_scales + row, value_codes + row * head_size});
   });
 }
 
-void BlockDecoder::WriteRows(const KvBlock& block) const {
-  if (row_mask_ == UINT64_MAX) return block.WriteQuantizedRows(rows_, logit_biases_);
-  for (int row = 0; row < kKvBlockRowCount; ++row) {
-    if ((row_mask_ >> row & 1) != 0) block.WriteQuantizedRow(row, rows_[row], logit_biases_[row]);
-  }
+const KvRowViews& BlockDecoder::FinishRows() {
+  for (uint64_t mask = ~row_mask_; mask != 0; mask &= mask - 1)
+    rows_.MarkRowUnused(std::countr_zero(mask));
+  return rows_;
 }
 
-bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
-                 const KvBlock& block, int first_row) {
-  BlockDecoder decoder(head_size);
-  if (!decoder.DecodeRows(input, encoding, first_row)) return false;
-  decoder.WriteRows(block);
-  return true;
+void BlockDecoder::MergeRowsInto(const KvBlock& block) const {
+  for (uint64_t mask = row_mask_; mask != 0; mask &= mask - 1) {
+    const int row = std::countr_zero(mask);
+    block.WriteQuantizedRow(row, rows_.CopyRow(row, head_size_), rows_.logit_biases[row]);
+  }
 }
 
 }  // namespace seqsplit

@@ -21,30 +21,37 @@ namespace seqsplit {
 void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_size, char* output,
                  int first_row = 0);
 
+// Returns whether ComputeEncodedBlockSize bytes from another node decode to rows that attention
+// accepts. It does not verify the checksum.
+bool IsWellFormedBlock(const char* input, const BlockEncoding& encoding, int head_size);
+
 // Collects decoded rows of one attention block, because writing a whole block is much faster than
 // writing each row.
 class BlockDecoder {
  public:
   explicit BlockDecoder(int head_size) : head_size_(head_size) {}
+  BlockDecoder(const BlockDecoder&) = delete;
+  BlockDecoder& operator=(const BlockDecoder&) = delete;
 
-  // Reads ComputeEncodedBlockSize bytes and adds the rows that they represent, from `first_row` on:
-  // one for each token, or one for each mean, with its count bias. Returns false if the bytes are
-  // malformed.
-  [[nodiscard]] bool DecodeRows(const char* input, const BlockEncoding& encoding, int first_row);
+  // Reads ComputeEncodedBlockSize bytes, which must outlive the decoder, and adds the rows that
+  // they represent, from `first_row` on: one for each token, or one for each mean, with its count
+  // bias. Bytes that are not well formed give arbitrary rows. It prefetches as many bytes from
+  // `next_input`, which need not be valid.
+  void DecodeRows(const char* input, const BlockEncoding& encoding, int first_row,
+                  const char* next_input);
+
+  // Returns the rows so far. The others are unused.
+  const KvRowViews& FinishRows();
 
   // Writes the rows so far, and leaves the other rows of `block` unchanged.
-  void WriteRows(const KvBlock& block) const;
+  void MergeRowsInto(const KvBlock& block) const;
 
  private:
+  KvRowViews rows_;
+  alignas(64) int8_t codes_[2 * kKvBlockRowCount * kMaxHeadSize];  // The keys, then the values.
   int head_size_;
   uint64_t row_mask_ = 0;
-  QuantizedKvRows rows_;
-  std::array<float, kKvBlockRowCount> logit_biases_{};
 };
-
-// Equals one DecodeRows, and WriteRows if that succeeds.
-[[nodiscard]] bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
-                               const KvBlock& block, int first_row);
 
 // Returns the size of one key and one value at cache precision.
 inline constexpr int GetCacheRowByteCount(int head_size) { return 2 * (head_size + sizeof(float)); }

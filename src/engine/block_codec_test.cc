@@ -16,6 +16,19 @@
 namespace seqsplit {
 namespace {
 
+// Returns false for malformed bytes. The other rows of `block` stay unchanged.
+bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
+                 const KvBlock& block, int first_row) {
+  BlockDecoder decoder(head_size);
+  decoder.DecodeRows(input, encoding, first_row, input);
+  if (encoding.GetRowCount() == kKvBlockRowCount) {
+    block.WriteQuantizedRows(decoder.FinishRows());
+  } else {
+    decoder.MergeRowsInto(block);
+  }
+  return IsWellFormedBlock(input, encoding, head_size);
+}
+
 class BlockCodecTest : public testing::TestWithParam<int> {
  protected:
   // Fills the source with unit normal values around a common offset.
@@ -118,7 +131,7 @@ TEST_P(BlockCodecTest, ClustersOfRepeatedRowsGiveTheAttentionOutputOfAllRows) {
     const MatrixView<float> view(query.data(), 1, head_size_);
     AttentionState state;
     state.Start(view, head_size_, 0.1F);
-    state.Fold({&block, 1});
+    state.Fold(block);
     state.Finish(view);
     return query;
   };

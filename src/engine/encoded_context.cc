@@ -3,37 +3,15 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/block_codec.h"
 #include "kernels/checksum.h"
-#include "kernels/prefetch.h"
 #include "plan/mask.h"
 
 namespace seqsplit {
-namespace {
 
-std::pair<int, int> GetBlockKey(const EncodedRows& rows) {
-  return {rows.kv_head, rows.block_index};
-}
-
-void PrefetchRows(const EncodedRows& rows, int head_size) {
-  const size_t byte_count = ComputeEncodedBlockSize(rows.encoding, head_size);
-  for (size_t offset = 0; offset < byte_count; offset += kCacheLineByteCount)
-    PrefetchLine(rows.input + offset);
-}
-
-}  // namespace
-
-bool EncodedRows::IsIntact(int head_size) const {
-  return SumWords(input, ComputeEncodedBlockSize(encoding, head_size)) == 0;
-}
-
-bool EncodedRows::DecodeInto(const KvBlock& block, int head_size) const {
-  return IsIntact(head_size) && DecodeBlock(input, encoding, head_size, block, first_row);
-}
-
-std::vector<EncodedRows> EncodedContext::AddBlocks(const ModelShape& shape, const Plan& plan,
-                                                   int begin, int layer,
-                                                   std::span<const EncodedBlock> blocks) {
+std::vector<EncodedContext::BlockKey> EncodedContext::AddBlocks(
+    const ModelShape& shape, const Plan& plan, int begin, int layer,
+    std::span<const EncodedBlock> blocks) {
+  head_size_ = shape.GetHeadSize(layer);
   const SequenceLayout layout(shape, plan.compression);
   const int kv_head_count = shape.GetKvHeadCount(layer);
   std::vector<HeadMask> masks;
@@ -48,37 +26,72 @@ std::vector<EncodedRows> EncodedContext::AddBlocks(const ModelShape& shape, cons
       const BlockEncoding encoding =
           layout.SelectBlockEncoding(block.kind, shape.GetHeadIndex(layer, kv_head), block.range);
       if (const auto location = masks[kv_head].LocateBlock(encoding, block.range.begin)) {
-        added_rows.push_back({input, encoding, block.range.begin, location->block_index,
-                              static_cast<int16_t>(location->first_row),
-                              static_cast<int16_t>(kv_head)});
+        added_rows.push_back({input,
+                              encoding,
+                              {kv_head, location->block_index},
+                              block.range.begin,
+                              location->first_row});
       }
-      input += ComputeEncodedBlockSize(encoding, shape.GetHeadSize(layer));
+      input += ComputeEncodedBlockSize(encoding, head_size_);
     }
   }
-  std::ranges::stable_sort(added_rows, {}, GetBlockKey);
+  std::ranges::stable_sort(added_rows, {}, &EncodedRows::key);
   std::vector<EncodedRows> all_rows(rows_.size() + added_rows.size());
-  std::ranges::merge(rows_, added_rows, all_rows.begin(), {}, GetBlockKey, GetBlockKey);
+  std::ranges::merge(rows_, added_rows, all_rows.begin(), {}, &EncodedRows::key, &EncodedRows::key);
   rows_ = std::move(all_rows);
-  return added_rows;
+  return ListBlocks(added_rows);
 }
 
-bool EncodedContext::DecodeBlock(int kv_head, int block_index, int head_size,
-                                 const KvBlock& destination) const {
-  const auto block_rows =
-      std::ranges::equal_range(rows_, std::pair(kv_head, block_index), {}, GetBlockKey);
-  int row_count = 0;
-  for (const EncodedRows& rows : block_rows) row_count += rows.encoding.GetRowCount();
-  if (row_count < kKvBlockRowCount) destination.Clear();
-  BlockDecoder decoder(head_size);
-  for (const EncodedRows& rows : block_rows) {
-    // Attention loads a head's blocks in ascending order, and they lie in different pages.
-    const size_t next_index = &rows - rows_.data() + block_rows.size();
-    if (next_index < rows_.size()) PrefetchRows(rows_[next_index], head_size);
-    if (!decoder.DecodeRows(rows.input, rows.encoding, rows.first_row) || !rows.IsIntact(head_size))
-      return false;
+std::vector<EncodedContext::BlockKey> EncodedContext::ListBlocks(
+    std::span<const EncodedRows> all_rows) {
+  std::vector<BlockKey> keys;
+  for (const EncodedRows& rows : all_rows) {
+    if (keys.empty() || keys.back() != rows.key) keys.push_back(rows.key);
   }
-  decoder.WriteRows(destination);
-  return true;
+  return keys;
+}
+
+std::span<const EncodedContext::EncodedRows> EncodedContext::FindRows(BlockKey key) const {
+  const auto first = std::ranges::lower_bound(rows_, key, {}, &EncodedRows::key);
+  return {first, std::find_if(first, rows_.end(),
+                              [&](const EncodedRows& rows) { return rows.key != key; })};
+}
+
+bool EncodedContext::IsIntact(const EncodedRows& rows) const {
+  return SumWords(rows.input, ComputeEncodedBlockSize(rows.encoding, head_size_)) == 0;
+}
+
+void EncodedContext::DecodeRows(std::span<const EncodedRows> block_rows,
+                                BlockDecoder& decoder) const {
+  for (const EncodedRows& rows : block_rows) {
+    // A head's blocks are decoded in ascending order, and they lie in different pages.
+    const size_t next_index = std::min(&rows - rows_.data() + block_rows.size(), rows_.size() - 1);
+    decoder.DecodeRows(rows.input, rows.encoding, rows.first_row, rows_[next_index].input);
+  }
+}
+
+std::optional<int> EncodedContext::DecodeBlock(BlockKey key, const KvBlock& destination) const {
+  const std::span<const EncodedRows> block_rows = FindRows(key);
+  BlockDecoder decoder(head_size_);
+  DecodeRows(block_rows, decoder);
+  if (key.block_index < 0) {
+    decoder.MergeRowsInto(destination);
+  } else {
+    destination.WriteQuantizedRows(decoder.FinishRows());
+  }
+  for (const EncodedRows& rows : block_rows) {
+    if (!IsWellFormedBlock(rows.input, rows.encoding, head_size_) || !IsIntact(rows))
+      return rows.position;
+  }
+  return std::nullopt;
+}
+
+bool EncodedContext::LoadBlock(int kv_head, int block_index, const KvBlock& destination) const {
+  const std::span<const EncodedRows> block_rows = FindRows({kv_head, block_index});
+  BlockDecoder decoder(head_size_);
+  DecodeRows(block_rows, decoder);
+  destination.WriteTransientRows(decoder.FinishRows());
+  return std::ranges::all_of(block_rows, [&](const EncodedRows& rows) { return IsIntact(rows); });
 }
 
 }  // namespace seqsplit

@@ -1,49 +1,62 @@
 #pragma once
 
-#include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
+#include "engine/block_codec.h"
 #include "engine/context_chunks.h"
 #include "kernels/kv_block.h"
 #include "plan/sequence_layout.h"
 
 namespace seqsplit {
 
-// One KV head of one EncodedBlock, and the rows of the attention block to which it decodes.
-struct EncodedRows {
-  bool IsIntact(int head_size) const;
-  // Returns false if the bytes are malformed or fail their checksum.
-  [[nodiscard]] bool DecodeInto(const KvBlock& block, int head_size) const;
-
-  const char* input = nullptr;
-  BlockEncoding encoding;
-  int position = 0;
-  int block_index = 0;  // As in BlockLocation.
-  int16_t first_row = 0;
-  int16_t kv_head = 0;
-};
-
 // The context of one layer in its wire encoding, indexed by KV head and attention block. It shares
 // the chunks with their other holders. Const methods may run on several threads at once.
-class EncodedContext {
+class EncodedContext final : public KvBlockLoader {
  public:
-  // Adds the rows of `blocks` that positions from `begin` on attend to, and returns them.
-  std::vector<EncodedRows> AddBlocks(const ModelShape& shape, const Plan& plan, int begin,
-                                     int layer, std::span<const EncodedBlock> blocks);
+  struct BlockKey {
+    int kv_head = 0;
+    int block_index = 0;  // As in BlockLocation.
 
-  // Returns the rows of all AddBlocks calls, ordered by KV head and block index.
-  std::span<const EncodedRows> GetRows() const { return rows_; }
+    auto operator<=>(const BlockKey&) const = default;
+  };
 
-  // Overwrites `destination` with one attention block, all of whose rows have been added. Returns
-  // false as EncodedRows::DecodeInto does.
-  [[nodiscard]] bool DecodeBlock(int kv_head, int block_index, int head_size,
-                                 const KvBlock& destination) const;
+  // Adds the rows of `blocks` that positions from `begin` on attend to. Returns the attention
+  // blocks that have gained rows, in ascending order.
+  std::vector<BlockKey> AddBlocks(const ModelShape& shape, const Plan& plan, int begin, int layer,
+                                  std::span<const EncodedBlock> blocks);
+
+  // Returns the attention blocks that have rows, in ascending order.
+  std::vector<BlockKey> ListBlocks() const { return ListBlocks(rows_); }
+
+  // Overwrites `destination` with a block's rows so far, and marks the others unused. For the block
+  // index -1 it keeps the others. If bytes are malformed or fail their checksum, it returns their
+  // position, and `destination` is unusable.
+  std::optional<int> DecodeBlock(BlockKey key, const KvBlock& destination) const;
+
+  // For a block that DecodeBlock has accepted, with all of its rows.
+  bool LoadBlock(int kv_head, int block_index, const KvBlock& destination) const override;
 
  private:
+  // One KV head of one EncodedBlock, and the rows of the attention block to which it decodes.
+  struct EncodedRows {
+    const char* input = nullptr;
+    BlockEncoding encoding;
+    BlockKey key;
+    int position = 0;
+    int first_row = 0;
+  };
+
+  static std::vector<BlockKey> ListBlocks(std::span<const EncodedRows> all_rows);
+  std::span<const EncodedRows> FindRows(BlockKey key) const;
+  bool IsIntact(const EncodedRows& rows) const;
+  void DecodeRows(std::span<const EncodedRows> block_rows, BlockDecoder& decoder) const;
+
+  int head_size_ = 0;
   std::vector<SharedBytes> chunks_;
-  std::vector<EncodedRows> rows_;
+  std::vector<EncodedRows> rows_;  // Ordered by key.
 };
 
 }  // namespace seqsplit

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <vector>
 
-#include "kernels/level_rows.h"
+#include "kernels/kv_block.h"
 #include "kernels/portable_math.h"
 
 namespace seqsplit {
@@ -108,23 +108,6 @@ void GaussianQuantizer::EncodeRow(std::span<const float> values, char*& output) 
   const uint16_t scale_bits = RoundToBfloat16(fitted_scale);
   std::memcpy(output, &scale_bits, sizeof(scale_bits));
   output = std::copy_n(packed.data(), packed_size, output + sizeof(scale_bits));
-}
-
-bool GaussianQuantizer::DecodeRows(const char*& input, int head_size,
-                                   std::array<const float*, 2> offsets,
-                                   std::span<QuantizedKvRow> rows) const {
-  const char* codes = input + sizeof(uint16_t);
-  const int stride = int{sizeof(uint16_t)} + head_size / kGroupSize * bit_count_;
-  std::array<float, 2 * kKvBlockRowCount> scales;
-  for (size_t index = 0; index < 2 * rows.size(); ++index, input += stride) {
-    uint16_t scale_bits = 0;
-    std::memcpy(&scale_bits, input, sizeof(scale_bits));
-    scales[index] = std::bit_cast<float>(uint32_t{scale_bits} << 16);
-    if (!IsValidScale(scales[index])) return false;
-  }
-  RequantizeLevelRows({codes, stride, bit_count_, head_size, levels_, scales.data(), offsets},
-                      rows);
-  return true;
 }
 
 }  // namespace seqsplit

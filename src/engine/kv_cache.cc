@@ -8,13 +8,12 @@
 
 #include "base/integer_math.h"
 #include "engine/block_codec.h"
-#include "kernels/aligned_buffer.h"
 #include "plan/chunk_layout.h"
 
 namespace seqsplit {
 namespace {
 
-// One item of a parallel loop decodes this many EncodedRows, which often share an attention block.
+// One item of a parallel loop decodes this many blocks, each of which prefetches the next.
 constexpr int kDecodeBatchSize = 8;
 
 }  // namespace
@@ -121,8 +120,10 @@ std::span<const KvBlock> KvCache::GetBlocks(int layer, int kv_head, int position
       .subspan((layer_blocks.allocated_end - 1 - position) / kBlockTokenCount);
 }
 
-std::span<const KvBlock> KvCache::GetCompleteBlocks(int layer, int kv_head, int position) const {
+KvBlockList KvCache::ListAttendedBlocks(int layer, int kv_head, int position) const {
   const std::span<const KvBlock> blocks = GetBlocks(layer, kv_head, position);
+  if (layers_[layer].IsOnlyEncoded())
+    return {blocks, layers_[layer].encoded_context, kv_head, CountContextBlocks(layer, kv_head)};
   const bool lacks_rows = begin_ % kBlockTokenCount != 0 && !IsContextDecoded(layer);
   return blocks.first(blocks.size() - (lacks_rows ? 1 : 0));
 }
@@ -131,49 +132,31 @@ int KvCache::CountContextBlocks(int layer, int kv_head) const {
   return HeadMask(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_).GetBlockCount();
 }
 
-int KvCache::CountEncodedBlocks(int layer, int kv_head) const {
-  return layers_[layer].IsOnlyEncoded() ? CountContextBlocks(layer, kv_head) : 0;
-}
-
-KvBlock KvCache::LoadEncodedBlock(int layer, int kv_head, int block_index) const {
-  thread_local AlignedBuffer<std::byte> scratch;
-  const int head_size = shape_.GetHeadSize(layer);
-  scratch.Reset(KvBlock::GetByteCount(head_size));
-  const KvBlock block(scratch.data(), head_size);
-  const bool is_intact =
-      layers_[layer].encoded_context.DecodeBlock(kv_head, block_index, head_size, block);
-  runtime_.integrity.RecordCheck(is_intact, "cached rows");
-  if (!is_intact) block.Clear();
-  return block;
-}
-
 void KvCache::AllocateContextBlocks(int layer) {
   BlockArena& arena = GetContextArena();
   arena.ReserveBytes(CountContextBytes(layer));
   layers_[layer].partial_context.resize(shape_.GetKvHeadCount(layer));
   for (int kv_head = 0; kv_head < shape_.GetKvHeadCount(layer); ++kv_head) {
     if (!holds_head_[shape_.GetHeadIndex(layer, kv_head)]) continue;
-    const HeadMask mask(shape_, plan_, shape_.GetHeadIndex(layer, kv_head), begin_);
     std::vector<KvBlock>& blocks = layers_[layer].partial_context[kv_head];
-    blocks.resize(mask.GetBlockCount());
+    blocks.resize(CountContextBlocks(layer, kv_head));
     for (KvBlock& block : blocks) block = arena.AllocateBlock(shape_.GetHeadSize(layer));
-    if (const auto index = mask.FindPartialBlock()) blocks[*index].Clear();
   }
 }
 
-Status KvCache::DecodeRows(int layer, std::span<const EncodedRows> all_rows) {
+Status KvCache::DecodeBlocks(int layer, std::span<const EncodedContext::BlockKey> keys) {
   const LayerBlocks& layer_blocks = layers_[layer];
-  const int count = std::ssize(all_rows);
+  const int count = std::ssize(keys);
   std::atomic<int> corrupt_position = -1;
   runtime_.pool.ParallelFor(DivideRoundingUp(count, kDecodeBatchSize), [&](int batch) {
     const int first = batch * kDecodeBatchSize;
-    for (const EncodedRows& rows :
-         all_rows.subspan(first, std::min(kDecodeBatchSize, count - first))) {
-      if (!holds_head_[shape_.GetHeadIndex(layer, rows.kv_head)]) continue;
-      const KvBlock& block = rows.block_index < 0
-                                 ? layer_blocks.heads[rows.kv_head].back()
-                                 : layer_blocks.partial_context[rows.kv_head][rows.block_index];
-      if (!rows.DecodeInto(block, shape_.GetHeadSize(layer))) corrupt_position = rows.position;
+    for (const auto& key : keys.subspan(first, std::min(kDecodeBatchSize, count - first))) {
+      if (!holds_head_[shape_.GetHeadIndex(layer, key.kv_head)]) continue;
+      const KvBlock& block = key.block_index < 0
+                                 ? layer_blocks.heads[key.kv_head].back()
+                                 : layer_blocks.partial_context[key.kv_head][key.block_index];
+      if (const std::optional<int> position = layer_blocks.encoded_context.DecodeBlock(key, block))
+        corrupt_position = *position;
     }
   });
   if (corrupt_position < 0) return {};
@@ -207,17 +190,17 @@ Status KvCache::DecodeContext(int layer) {
   LayerBlocks& layer_blocks = layers_[layer];
   if (layer_blocks.is_context_decoded) return {};
   EncodedContext& encoded = layer_blocks.encoded_context;
-  const std::vector<EncodedRows> new_rows =
+  std::vector<EncodedContext::BlockKey> keys =
       encoded.AddBlocks(shape_, plan_, begin_, layer, chunks_.TakeArrivedBlocks(layer));
-  std::span<const EncodedRows> missing_rows = new_rows;
   if (layer_blocks.partial_context.empty()) {
     if (storage_ == ContextStorage::kEncoded) DiscardContextBlocks();
     AllocateContextBlocks(layer);
-    missing_rows = encoded.GetRows();
+    keys = encoded.ListBlocks();
   }
-  SEQSPLIT_RETURN_IF_ERROR(DecodeRows(layer, missing_rows));
+  SEQSPLIT_RETURN_IF_ERROR(DecodeBlocks(layer, keys));
+  if (!HasContext(layer)) return {};
   if (storage_ == ContextStorage::kDecoded) encoded = {};
-  if (HasContext(layer)) AppendContextBlocks(layer);
+  AppendContextBlocks(layer);
   return {};
 }
 
@@ -228,7 +211,7 @@ void KvCache::DecodeNextEncodedLayer() {
   const int layer = static_cast<int>(found - layers_.begin());
   AllocateContextBlocks(layer);
   // DecodeContext has verified these chunks, so a failure is a memory error of this node.
-  const bool is_intact = DecodeRows(layer, found->encoded_context.GetRows()).has_value();
+  const bool is_intact = DecodeBlocks(layer, found->encoded_context.ListBlocks()).has_value();
   runtime_.integrity.RecordCheck(is_intact, "cached rows");
   if (is_intact) AppendContextBlocks(layer);
 }

@@ -21,7 +21,7 @@ namespace seqsplit {
 // The forms in which a KvCache holds its context. Attention gives the same bits with each. See
 // journal/attending-from-encoded-spans.md.
 enum class ContextStorage : uint8_t {
-  kDecoded,  // Each chunk is freed once it is decoded.
+  kDecoded,  // A layer's chunks are freed once it is decoded.
   kEncoded,  // The chunks are kept, and only the latest layer of DecodeContext stays decoded.
   kEncodedAndDecoded,
 };
@@ -81,13 +81,9 @@ class KvCache {
   // method invalidates the span.
   std::span<const KvBlock> GetBlocks(int layer, int kv_head, int position) const;
 
-  // Returns GetBlocks without an own block that still lacks the previous slice's rows.
-  std::span<const KvBlock> GetCompleteBlocks(int layer, int kv_head, int position) const;
-
-  // Returns how many blocks follow those of GetBlocks, but are held only in their encoding.
-  int CountEncodedBlocks(int layer, int kv_head) const;
-  // Decodes one of those, newest first, into memory that the thread's next call overwrites.
-  KvBlock LoadEncodedBlock(int layer, int kv_head, int block_index) const;
+  // Returns GetBlocks without an own block that still lacks the previous slice's rows, followed by
+  // the blocks that are held only in their encoding.
+  KvBlockList ListAttendedBlocks(int layer, int kv_head, int position) const;
 
   // Returns one layer of `span`, whose positions are in this cache's slice and have been written.
   SharedBytes EncodeChunk(const ContextSpan& span, int layer) const;
@@ -108,7 +104,7 @@ class KvCache {
   BlockArena& GetContextArena();
   size_t CountContextBytes(int layer) const;
   void AllocateContextBlocks(int layer);
-  Status DecodeRows(int layer, std::span<const EncodedRows> all_rows);
+  Status DecodeBlocks(int layer, std::span<const EncodedContext::BlockKey> keys);
   void AppendContextBlocks(int layer);
   void DiscardContextBlocks();
 

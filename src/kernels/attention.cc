@@ -30,14 +30,14 @@ void PrefetchLaterRow(MatrixView<const float> rows, int row) {
 class alignas(kCacheLineByteCount) SharedFold {
  public:
   // `partials` has room for every block.
-  void Start(const QueryArrays& queries, const SoftmaxArrays& softmax,
-             std::span<const KvBlock> blocks, float* partials) {
+  void Start(const QueryArrays& queries, const SoftmaxArrays& softmax, const KvBlockList& blocks,
+             float* partials) {
     queries_ = queries;
     softmax_ = softmax;
     blocks_ = blocks;
     partials_ = partials;
-    unclaimed_ = {0, static_cast<int>(blocks.size())};
-    unfinished_count_ = static_cast<int>(blocks.size());
+    unclaimed_ = {0, blocks.GetCount()};
+    unfinished_count_ = blocks.GetCount();
   }
 
   int CountUnclaimedBlocks() const { return unclaimed_.load().GetCount(); }
@@ -45,7 +45,7 @@ class alignas(kCacheLineByteCount) SharedFold {
 
   void FoldFromFront() {
     for (BlockRange range; (range = Claim(End::kFront)).GetCount() > 0;) {
-      if (!GetKernelTable().fold_blocks(queries_, GetBlocks(range), softmax_)) {
+      if (!GetKernelTable().fold_blocks(queries_, GetBlocks(range), /*mask=*/nullptr, softmax_)) {
         were_blocks_intact_ = false;
       }
       Finish(range);
@@ -92,19 +92,17 @@ class alignas(kCacheLineByteCount) SharedFold {
   void Finish(BlockRange range) {
     if (unfinished_count_.fetch_sub(range.GetCount()) > range.GetCount()) return;
     GetKernelTable().fold_partials(
-        queries_, {GetPartial(unclaimed_.load().end), GetPartial(blocks_.size())}, softmax_);
+        queries_, {GetPartial(unclaimed_.load().end), GetPartial(blocks_.GetCount())}, softmax_);
   }
 
-  std::span<const KvBlock> GetBlocks(BlockRange range) const {
-    return blocks_.subspan(range.begin, range.GetCount());
-  }
+  KvBlockList GetBlocks(BlockRange range) const { return blocks_.Slice(range.begin, range.end); }
   float* GetPartial(size_t block) const {
     return partials_ + block * GetPartialFloatCount(queries_);
   }
 
   QueryArrays queries_{};
   SoftmaxArrays softmax_{};
-  std::span<const KvBlock> blocks_;
+  KvBlockList blocks_;
   float* partials_ = nullptr;
   std::atomic<BlockRange> unclaimed_;
   std::atomic<int> unfinished_count_ = 0;
@@ -151,13 +149,14 @@ void AttentionState::Start(MatrixView<const float> queries, int head_size, float
   }
 }
 
-void AttentionState::FoldCausal(const KvBlock& block, int first_token_row, int window_row_count) {
-  were_blocks_intact_ &= GetKernelTable().fold_causal_block(
-      queries_, block, {first_token_row, window_row_count}, softmax_);
+void AttentionState::FoldCausal(const KvBlockList& block, int first_token_row,
+                                int window_row_count) {
+  const CausalMask mask = {first_token_row, window_row_count};
+  were_blocks_intact_ &= GetKernelTable().fold_blocks(queries_, block, &mask, softmax_);
 }
 
-void AttentionState::Fold(std::span<const KvBlock> blocks) {
-  were_blocks_intact_ &= GetKernelTable().fold_blocks(queries_, blocks, softmax_);
+void AttentionState::Fold(const KvBlockList& blocks) {
+  were_blocks_intact_ &= GetKernelTable().fold_blocks(queries_, blocks, /*mask=*/nullptr, softmax_);
 }
 
 void AttentionState::CopyTokenSoftmax(const AttentionState& source, int token_index) {
@@ -205,13 +204,13 @@ void FoldInParallel(ThreadPool& pool, std::span<const AttentionFold> folds) {
   std::vector<AttentionFold> batch;
   for (auto [state, blocks] : folds) {
     const size_t block_float_count = GetPartialFloatCount(state->queries_);
-    while (!blocks.empty()) {
-      const size_t block_count =
-          std::min(blocks.size(), (partials.size() - used_float_count) / block_float_count);
-      if (block_count > 0) batch.push_back({state, blocks.first(block_count)});
+    while (blocks.GetCount() > 0) {
+      const auto block_count = static_cast<int>(std::min<size_t>(
+          blocks.GetCount(), (partials.size() - used_float_count) / block_float_count));
+      if (block_count > 0) batch.push_back({state, blocks.Slice(0, block_count)});
       used_float_count += block_count * block_float_count;
-      blocks = blocks.subspan(block_count);
-      if (blocks.empty()) break;
+      blocks = blocks.Slice(block_count, blocks.GetCount());
+      if (blocks.GetCount() == 0) break;
       AttentionState::FoldBatch(pool, std::exchange(batch, {}), partials.data());
       used_float_count = 0;
     }
@@ -228,7 +227,7 @@ void AttentionState::FoldBatch(ThreadPool& pool, std::span<const AttentionFold> 
   for (int index = 0; index < fold_count; ++index) {
     const auto [state, blocks] = folds[index];
     shared_folds[index].Start(state->queries_, state->softmax_, blocks, partials);
-    partials += blocks.size() * GetPartialFloatCount(state->queries_);
+    partials += ptrdiff_t{blocks.GetCount()} * GetPartialFloatCount(state->queries_);
   }
 
   pool.ParallelFor(fold_count + thread_count - 1, [&](int index) {

@@ -34,13 +34,13 @@ class AttentionState {
 
   // Folds the block that holds the tokens themselves: token t sees rows [0, first_token_row + t],
   // but only the last `window_row_count` of them. For an earlier block in which the window ends,
-  // `first_token_row` is past the block.
-  void FoldCausal(const KvBlock& block, int first_token_row,
+  // `first_token_row` is past the block. `block` has one element.
+  void FoldCausal(const KvBlockList& block, int first_token_row,
                   int window_row_count = std::numeric_limits<int>::max());
 
   // Folds every used row of `blocks`, in the order given. Pass the newest block first: a block is
   // skipped for a query if it and all blocks skipped before it are negligible beside those folded.
-  void Fold(std::span<const KvBlock> blocks);
+  void Fold(const KvBlockList& blocks);
 
   // Replaces what one token has folded with what `source` has, which has only that token.
   void CopyTokenSoftmax(const AttentionState& source, int token_index);
@@ -68,7 +68,7 @@ class AttentionState {
 
 struct AttentionFold {
   AttentionState* state = nullptr;
-  std::span<const KvBlock> blocks;
+  KvBlockList blocks;
 };
 
 // Has the effect of state->Fold(blocks) for each element, and can use more threads than there are

@@ -21,6 +21,19 @@ struct AttentionCase {
   int group_size;
 };
 
+// Loads the blocks of `source` without their checksums, and reports one of them as corrupt.
+struct CopyingLoader final : KvBlockLoader {
+  bool LoadBlock(int /*kv_head*/, int block_index, const KvBlock& destination) const override {
+    std::copy_n(source[block_index].GetData(), byte_count, destination.GetData());
+    *destination.GetData() ^= std::byte{1};
+    return block_index != corrupt_index;
+  }
+
+  std::span<const KvBlock> source;
+  size_t byte_count = 0;
+  int corrupt_index = -1;
+};
+
 // The queries are the tokens of the last, partly filled block.
 class AttentionTest : public testing::TestWithParam<AttentionCase> {
  protected:
@@ -177,6 +190,57 @@ TEST_P(AttentionTest, SplitsOfTokensAndBlocksAndUnusedBlocksChangeNoBit) {
     state.Finish({&actual[first_token * width_], count, width_});
   }
   EXPECT_EQ(GetBitPatterns(actual), GetBitPatterns(Attend()));
+}
+
+TEST_P(AttentionTest, LoadedBlocksChangeNoBitAndReportTheirSourcesChecksum) {
+  constexpr int kStoredCount = 3;
+  const OwnedKvBlocks blocks = BuildBlocks();
+  const std::span<const KvBlock> earlier = blocks.GetBlocksBefore(kLastBlock);
+  CopyingLoader loader;
+  loader.source = earlier.subspan(kStoredCount);
+  loader.byte_count = KvBlock::GetByteCount(head_size_);
+  const std::vector<float> expected = Attend();
+  ThreadPool pool(4);
+  for (loader.corrupt_index = -1; loader.corrupt_index < std::ssize(loader.source);
+       ++loader.corrupt_index) {
+    const int token_count = loader.corrupt_index % 4 == 0 ? kTokenCount : 1;
+    AttentionState state = StartTokens(blocks, 0, token_count);
+    const AttentionFold fold{&state,
+                             {earlier.first(kStoredCount), loader, 0, kLastBlock - kStoredCount}};
+    FoldInParallel(pool, {&fold, 1});
+    std::vector<float> actual = expected;
+    state.Finish({actual.data(), token_count, width_});
+    EXPECT_EQ(GetBitPatterns(actual), GetBitPatterns(expected));
+    EXPECT_EQ(state.WereBlocksIntact(), loader.corrupt_index < 0);
+  }
+}
+
+TEST_P(AttentionTest, WritingAWholeBlockEqualsWritingItsUsedRows) {
+  const OwnedKvBlocks blocks = BuildBlocks();
+  QuantizedKvRows rows;
+  blocks.GetBlock(0).ReadQuantizedRows(rows);
+  rows[1].value_scale = 0;
+  const KvBlock& expected = blocks.GetBlock(1);
+  const KvBlock& actual = blocks.GetBlock(2);
+  expected.Clear();
+  KvRowViews views;
+  for (int row = 0; row < kKvBlockRowCount; ++row) {
+    views.MarkRowUnused(row);
+    if (row % 7 == 3) continue;
+    views.key_codes[row] = rows[row].key_codes;
+    views.value_codes[row] = rows[row].value_codes;
+    views.key_scales[row] = rows[row].key_scale;
+    views.value_scales[row] = rows[row].value_scale;
+    views.logit_biases[row] = 0.1F * static_cast<float>(row);
+    expected.WriteQuantizedRow(row, rows[row], views.logit_biases[row]);
+  }
+  ComputeOnEveryInstructionSet([&] {
+    actual.Clear();
+    actual.WriteQuantizedRows(views);
+    EXPECT_EQ(std::memcmp(actual.GetData(), expected.GetData(), KvBlock::GetByteCount(head_size_)),
+              0);
+    return std::vector<float>();
+  });
 }
 
 TEST_P(AttentionTest, SkipsNegligibleBlocksWithoutReadingTheirValues) {

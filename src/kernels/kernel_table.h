@@ -71,11 +71,12 @@ struct KernelTable {
   float (*quantize_activations)(std::span<const float> values, const float* next_values,
                                 const QuantizeOptions& options, RowPrecision precision,
                                 float* scratch, const ActivationCodes& row);
-  void (*requantize_levels)(const LevelRows& input, std::span<QuantizedKvRow> rows);
-  // Writes the codes and the keys' offset corrections. `word_sums` receives what each row's codes
-  // add to SumWords of the block.
-  void (*write_block_codes)(const QuantizedKvRows& rows, int head_size, const KvBlockLayout& block,
-                            uint32_t* word_sums);
+  void (*requantize_levels)(const LevelRows& input, QuantizedVectors keys, QuantizedVectors values);
+  // Writes everything but the row checksums, which the second function then adds.
+  void (*write_block_rows)(const KvRowViews& rows, int head_size, const KvBlockLayout& block);
+  void (*write_row_checksums)(const KvRowViews& rows, int head_size, const KvBlockLayout& block);
+  // Writes one row's inverse value scale and exponent bias.
+  void (*write_value_terms)(float value_scale, float logit_bias, int row, KvBlockHeader& header);
 
   uint32_t (*sum_words)(const void* data, size_t byte_count);
 
@@ -85,14 +86,12 @@ struct KernelTable {
   bool (*multiply_interleaved_panels)(const LinearTask& task, InterleavedTasks& interleaved_tasks);
   std::span<const SevenBitKernel> seven_bit_kernels;  // Not empty.
 
-  bool (*fold_causal_block)(const QueryArrays& queries, const KvBlock& block,
-                            const CausalMask& mask, const SoftmaxArrays& softmax);
-  bool (*fold_blocks)(const QueryArrays& queries, std::span<const KvBlock> blocks,
+  // `mask` may be null.
+  bool (*fold_blocks)(const QueryArrays& queries, const KvBlockList& blocks, const CausalMask* mask,
                       const SoftmaxArrays& softmax);
   // Together these equal fold_blocks. The first does the products, for each block independently,
   // into GetPartialFloatCount floats a block. The second folds them in order.
-  bool (*compute_partials)(const QueryArrays& queries, std::span<const KvBlock> blocks,
-                           float* partials);
+  bool (*compute_partials)(const QueryArrays& queries, const KvBlockList& blocks, float* partials);
   void (*fold_partials)(const QueryArrays& queries, std::span<const float> partials,
                         const SoftmaxArrays& softmax);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <numbers>
 
 #include "kernels/checksum.h"
 #include "kernels/kernel_table.h"
@@ -12,17 +11,6 @@
 
 namespace seqsplit {
 namespace {
-
-// Returns log2(value) for a positive normal `value`, with an absolute error below 2e-5.
-float ComputeLog2(float value) {
-  const auto bits = std::bit_cast<int32_t>(value);
-  const int32_t exponent = (bits - std::bit_cast<int32_t>(std::numbers::sqrt2_v<float> / 2)) >> 23;
-  const auto mantissa = std::bit_cast<float>(bits - (exponent << 23));
-  const float ratio = (mantissa - 1) / (mantissa + 1);
-  const float square = ratio * ratio;
-  const float series = 1 + square * (1.0F / 3 + square * (1.0F / 5));
-  return static_cast<float>(exponent) + 2 * std::numbers::log2e_v<float> * ratio * series;
-}
 
 // Returns the address of the first component of `row`. Components are kStepDepth bytes apart within
 // a panel.
@@ -52,12 +40,9 @@ uint32_t SumRowCodes(const QuantizedKvRow& source, int head_size, int row) {
 // `code_word_sum` to SumWords of the block.
 void WriteScales(KvBlockHeader& header, int row, const QuantizedKvRow& source, float logit_bias,
                  uint32_t code_word_sum) {
-  const float value_scale = std::max(source.value_scale, kMinValueScale);
   header.keys.scales[row] = source.key_scale;
   header.value_scales[row] = source.value_scale;
-  header.inverse_value_scales[row] = 1 / value_scale;
-  header.exponent_biases[row] =
-      logit_bias * std::numbers::log2e_v<float> + ComputeLog2(value_scale);
+  GetKernelTable().write_value_terms(source.value_scale, logit_bias, row, header);
   uint32_t sum = code_word_sum + header.keys.offset_corrections[row];
   for (const float field : {source.key_scale, source.value_scale, header.inverse_value_scales[row],
                             header.exponent_biases[row]}) {
@@ -79,6 +64,22 @@ void ReadKeyAndScales(const KvBlockLayout& layout, int head_size, int row,
 }
 
 }  // namespace
+
+void KvRowViews::MarkRowUnused(int row) {
+  static constexpr int8_t kZeroCodes[kMaxHeadSize] = {};
+  key_codes[row] = value_codes[row] = kZeroCodes;
+  key_scales[row] = value_scales[row] = 0;
+  logit_biases[row] = kUnusedRowBias;
+}
+
+QuantizedKvRow KvRowViews::CopyRow(int row, int head_size) const {
+  QuantizedKvRow result;
+  result.key_scale = key_scales[row];
+  result.value_scale = value_scales[row];
+  std::memcpy(result.key_codes, key_codes[row], head_size);
+  std::memcpy(result.value_codes, value_codes[row], head_size);
+  return result;
+}
 
 size_t KvBlock::GetByteCount(int head_size) {
   return sizeof(KvBlockHeader) + 2 * kKvBlockRowCount * head_size;
@@ -138,15 +139,25 @@ QuantizedKvRow KvBlock::ReadQuantizedRow(int row) const {
   return result;
 }
 
-void KvBlock::WriteQuantizedRows(const QuantizedKvRows& source,
-                                 std::span<const float> logit_biases) const {
-  const KvBlockLayout layout(data_, head_size_);
-  std::array<uint32_t, kKvBlockRowCount> word_sums;
-  GetKernelTable().write_block_codes(source, head_size_, layout, word_sums.data());
+void KvBlock::WriteQuantizedRows(const QuantizedKvRows& source) const {
+  KvRowViews views;
   for (int row = 0; row < kKvBlockRowCount; ++row) {
-    WriteScales(*layout.header, row, source[row], logit_biases.empty() ? 0 : logit_biases[row],
-                word_sums[row]);
+    views.key_codes[row] = source[row].key_codes;
+    views.value_codes[row] = source[row].value_codes;
+    views.key_scales[row] = source[row].key_scale;
+    views.value_scales[row] = source[row].value_scale;
+    views.logit_biases[row] = 0;
   }
+  WriteQuantizedRows(views);
+}
+
+void KvBlock::WriteQuantizedRows(const KvRowViews& source) const {
+  WriteTransientRows(source);
+  GetKernelTable().write_row_checksums(source, head_size_, {data_, head_size_});
+}
+
+void KvBlock::WriteTransientRows(const KvRowViews& source) const {
+  GetKernelTable().write_block_rows(source, head_size_, {data_, head_size_});
 }
 
 // A step of values interleaves kStepDepth rows, which the compiler separates with vector shuffles.

@@ -4,8 +4,8 @@
 
 namespace seqsplit {
 
-void RequantizeLevelRows(const LevelRows& input, std::span<QuantizedKvRow> rows) {
-  GetKernelTable().requantize_levels(input, rows);
+void RequantizeLevelRows(const LevelRows& input, QuantizedVectors keys, QuantizedVectors values) {
+  GetKernelTable().requantize_levels(input, keys, values);
 }
 
 }  // namespace seqsplit

@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "kernels/level_rows.h"
 #include "kernels/rope.h"
 #include "kernels/test_support.h"
 
@@ -31,49 +30,6 @@ TEST(RowOperationsTest, RotationMatchesTheSylvesterMatrix) {
     }
   }
   EXPECT_LT(ComputeRelativeError(ApplyToCopy(values, RotateHadamard), expected), 2e-7);
-}
-
-TEST(RowOperationsTest, DequantizesLevelsOfEveryWidth) {
-  constexpr size_t kValueCount = 128;
-  const std::vector<float> offsets = GenerateNormalValues(kValueCount, 2);
-  for (int bit_count = 2; bit_count <= 7; ++bit_count) {
-    std::vector<float> levels = GenerateNormalValues(128, 1);
-    for (int code = 0; code < 128; ++code) levels[code] = levels[code % (1 << bit_count)];
-    std::vector<char> codes(kValueCount * bit_count / 8);
-    std::vector<float> expected(kValueCount);
-    for (size_t index = 0; index < kValueCount; ++index) {
-      const size_t code = (index * 37 + index / 8) % (1 << bit_count);
-      for (int bit = 0; bit < bit_count; ++bit) {
-        const size_t position = index * bit_count + bit;
-        codes[position / 8] |= (code >> bit & 1) << position % 8;
-      }
-      expected[index] = offsets[index] + 0.3F * levels[code];
-    }
-    std::vector<int8_t> expected_codes(kValueCount);
-    const float expected_scale = QuantizeRow(expected, expected_codes);
-    for (size_t index = 0; index < kValueCount; ++index)
-      expected[index] = expected_scale * expected_codes[index];
-    const auto requantize_last_value = [&] {
-      std::vector<QuantizedKvRow> rows(9);
-      const std::vector<float> scales(2 * rows.size(), 0.3F);
-      RequantizeLevelRows({codes.data(),
-                           /*stride=*/0,
-                           bit_count,
-                           kValueCount,
-                           std::span(levels).first<128>(),
-                           scales.data(),
-                           {offsets.data(), offsets.data()}},
-                          rows);
-      std::vector<float> values(kValueCount);
-      for (size_t index = 0; index < kValueCount; ++index) {
-        values[index] = rows.back().value_scale * rows.back().value_codes[index];
-        EXPECT_EQ(rows.front().key_scale * rows.front().key_codes[index], values[index]);
-      }
-      return values;
-    };
-    EXPECT_EQ(ComputeOnEveryInstructionSet(requantize_last_value), expected)
-        << bit_count << " bits";
-  }
 }
 
 TEST(RowOperationsTest, NormalizationMatchesDoublePrecision) {

@@ -27,6 +27,10 @@ SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
 // vmaxq_f32 treats signed zeros and NaN differently from the other instruction sets.
 SEQSPLIT_INLINE Floats Max(Floats left, Floats right) { return left > right ? left : right; }
 
+SEQSPLIT_INLINE Floats MaxMagnitude(Floats left, Floats right) {
+  return Max(vabsq_f32(left), vabsq_f32(right));
+}
+
 SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+w"(value)); }
 
 SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {

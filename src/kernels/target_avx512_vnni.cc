@@ -24,6 +24,11 @@ SEQSPLIT_INLINE Floats Max(Floats left, Floats right) {
   return _mm512_maskz_max_ps(0xffff, left, right);
 }
 
+SEQSPLIT_INLINE Floats MaxMagnitude(Floats left, Floats right) {
+  constexpr int kGreaterMagnitudeWithoutSign = 0b1011;
+  return _mm512_range_ps(left, right, kGreaterMagnitudeWithoutSign);
+}
+
 SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+v"(value)); }
 
 SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {

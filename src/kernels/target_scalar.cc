@@ -18,6 +18,10 @@ SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
 
 SEQSPLIT_INLINE Floats Max(Floats left, Floats right) { return left[0] > right[0] ? left : right; }
 
+SEQSPLIT_INLINE Floats MaxMagnitude(Floats left, Floats right) {
+  return Max(Floats{std::abs(left[0])}, Floats{std::abs(right[0])});
+}
+
 SEQSPLIT_INLINE void HideValue(Ints& value) {
   int32_t lane = value[0];
   asm volatile("" : "+r"(lane));

@@ -15,11 +15,6 @@ int HeadMask::GetBlockCount() const {
          rows_.means.begin / kBlockTokenCount;
 }
 
-std::optional<int> HeadMask::FindPartialBlock() const {
-  if (rows_.GetMeanCount() % kBlockTokenCount == 0) return std::nullopt;
-  return GetRecentBlockCount();
-}
-
 std::optional<BlockLocation> HeadMask::LocateBlock(const BlockEncoding& encoding,
                                                    int position) const {
   if (encoding.role == BlockEncoding::Role::kAbsent || position < rows_.first_position)

@@ -24,9 +24,6 @@ class HeadMask {
 
   int GetBlockCount() const;
 
-  // Returns the index of the block of means that is not full, if there is one.
-  std::optional<int> FindPartialBlock() const;
-
   // Returns where the rows of the encoded block at `position` go, or nothing if the head sees those
   // positions through another span or not at all.
   std::optional<BlockLocation> LocateBlock(const BlockEncoding& encoding, int position) const;

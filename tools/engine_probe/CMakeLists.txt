@@ -4,4 +4,4 @@ foreach(program dump_logits executor_benchmark speculation_benchmark step_benchm
   target_link_libraries(${program} PRIVATE seqsplit_engine CLI11::CLI11)
 endforeach()
 target_link_libraries(weight_agreement PRIVATE seqsplit_calibration)
-target_link_libraries(executor_benchmark PRIVATE seqsplit_cluster)
+target_link_libraries(executor_benchmark PRIVATE seqsplit_calibration seqsplit_cluster)

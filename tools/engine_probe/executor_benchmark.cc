@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "calibration/compression_steps.h"
 #include "cli/model_options.h"
 #include "cluster/planner.h"
 #include "engine/executor.h"
@@ -37,6 +38,7 @@ struct Options {
   int step_count = 40;
   int round_count = 3;
   bool has_seven_bits = false;
+  std::string step_name;  // If set, it replaces `compression`.
   CompressionParameters compression;
 };
 
@@ -55,9 +57,13 @@ Result<SharedHeader> BuildHeader(const Model& model, const Options& options) {
   SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens, model.tokenizer.EncodeText(text));
   if (tokens.empty()) return MakeError(ErrorCode::kInvalidArgument, "the document is empty");
   const ModelShape& shape = model.config.shape;
-  const std::vector<double> head_scores = BorrowBuiltInCalibrationTable(shape).head_scores;
+  const CalibrationTable table = BorrowBuiltInCalibrationTable(shape);
   Plan plan = {.model_hash = shape.model_hash,
-               .compression = BuildCompressionSettings(head_scores, options.compression)};
+               .compression = BuildCompressionSettings(table.head_scores, options.compression)};
+  if (!options.step_name.empty()) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto step, FindCompressionStep(table, options.step_name));
+    plan.compression = step.compression;
+  }
   for (int index = 1, begin = 0; index <= options.slice_count; ++index) {
     int end = options.token_count * index / options.slice_count;
     if (index < options.slice_count) end -= end % kBlockTokenCount;
@@ -139,6 +145,8 @@ class Benchmark {
     const TokenRange tail = {(prompt_end - 1) / kBlockTokenCount * kBlockTokenCount, prompt_end};
     const TaskId first_task_id = last_task_id_ + 1;
     for (int session = 0; session < session_count; ++session) {
+      // Sessions that shared their chunks would find them in the processor's cache.
+      for (ChunkProduced& chunk : chunks_) chunk.bytes = ShareBytes(std::string(*chunk.bytes));
       const auto start = Clock::now();
       WaitForTaskEvent<TokenProduced>(StartRange(tail));
       if (session > 0) continue;
@@ -272,6 +280,8 @@ int main(int argument_count, char** arguments) {
   parser.add_option("document", options.document_path, "Text, repeated to the length")->required();
   parser.add_option("--tokens", options.token_count)->check(CLI::Range(1, 1 << 20));
   parser.add_option("--slices", options.slice_count)->check(CLI::Range(1, 1024));
+  parser.add_option("--compression", options.step_name,
+                    "A step of the calibration table, in place of the next three options");
   parser.add_option("--prefix", options.compression.prefix_token_count, "Tokens");
   parser.add_option("--halo", options.compression.halo_token_count, "Tokens");
   parser.add_option("--retrieval-share", options.compression.retrieval_head_share)

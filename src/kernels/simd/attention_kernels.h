@@ -168,6 +168,18 @@ class QueryBatch {
     }
   }
 
+  // After SelectEveryQuery, for the only batch of a state.
+  [[gnu::noinline]] void ComputePartial(const KvBlockLayout& block, float* partial) const {
+    std::fill_n(partial, GetPartialFloatCount(queries_), 0.0F);
+    ComputeExponents(block, /*mask=*/nullptr);
+    AddValues(block, partial + kPartialNumeratorOffset);
+    for (int query = 0; query < count_; query += kLaneCount) {
+      Store(Load(scratch_.maxima + query), partial + query);
+      Store(GetSums(query), partial + kPartialSumOffset + query);
+      Store(Load(scratch_.sum_bounds + query), partial + kPartialBoundOffset + query);
+    }
+  }
+
  private:
   [[gnu::noinline]] static void RaiseReferences(Ints is_raised, Floats maxima, int first_index,
                                                 const SoftmaxArrays& softmax) {
@@ -198,56 +210,51 @@ inline void ClearReductions(BatchScratch& scratch) {
   std::memset(scratch.lane_sums, 0, sizeof(scratch.lane_sums));
 }
 
-template <int kHeadSize>
-SEQSPLIT_INLINE bool IsBlockIntact(const KvBlockLayout& block, BlockPrefetcher& prefetcher) {
-  prefetcher.PrefetchPortion();
-  return ComputeWordSum(block.header, KvBlock::GetByteCount(kHeadSize)) == 0;
-}
-
-template <int kHeadSize>
-bool FoldBlocksOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
-                      const CausalMask* mask, const SoftmaxArrays& softmax) {
-  BatchScratch scratch;
-  ClearReductions(scratch);
-  const int batch_count = (queries.query_count + kBatchQueryCount - 1) / kBatchQueryCount;
-  BlockPrefetcher prefetcher(kHeadSize, batch_count);
+// Calls use_block(index, block) for each block, and returns whether all passed their checksums.
+template <int kHeadSize, typename UseBlock>
+SEQSPLIT_INLINE bool ForEachBlock(const KvBlockList& blocks, BlockPrefetcher& prefetcher,
+                                  const UseBlock& use_block) {
+  constexpr size_t kByteCount = sizeof(KvBlockHeader) + size_t{2} * kKvBlockRowCount * kHeadSize;
+  alignas(kCacheLineByteCount) std::byte loaded_bytes[kByteCount];
+  const std::span<const KvBlock> stored_blocks = blocks.GetStoredBlocks();
   bool is_intact = true;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    prefetcher.StartBlock(blocks, index + 1);
-    const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
-    for (int batch = 0; batch < batch_count; ++batch) {
-      QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch, prefetcher)
-          .Fold(block, mask, softmax);
-    }
-    is_intact &= IsBlockIntact<kHeadSize>(block, prefetcher);
+  for (int index = 0; index < blocks.GetCount(); ++index) {
+    const bool is_stored = index < std::ssize(stored_blocks);
+    if (!is_stored) is_intact &= blocks.LoadBlock(index, {loaded_bytes, kHeadSize});
+    std::byte* data = is_stored ? stored_blocks[index].GetData() : loaded_bytes;
+    prefetcher.StartBlock(stored_blocks, index + 1);
+    use_block(index, KvBlockLayout(data, kHeadSize));
+    prefetcher.PrefetchPortion();
+    if (is_stored) is_intact &= ComputeWordSum(data, kByteCount) == 0;
   }
   return is_intact;
 }
 
 template <int kHeadSize>
-bool ComputePartialsOfSize(const QueryArrays& queries, std::span<const KvBlock> blocks,
-                           float* partials) {
+bool FoldBlocksOfSize(const QueryArrays& queries, const KvBlockList& blocks, const CausalMask* mask,
+                      const SoftmaxArrays& softmax) {
+  BatchScratch scratch;
+  ClearReductions(scratch);
+  const int batch_count = (queries.query_count + kBatchQueryCount - 1) / kBatchQueryCount;
+  BlockPrefetcher prefetcher(kHeadSize, batch_count);
+  return ForEachBlock<kHeadSize>(blocks, prefetcher, [&](int, const KvBlockLayout& block) {
+    for (int batch = 0; batch < batch_count; ++batch) {
+      QueryBatch<kHeadSize>(queries, batch * kBatchQueryCount, scratch, prefetcher)
+          .Fold(block, mask, softmax);
+    }
+  });
+}
+
+template <int kHeadSize>
+bool ComputePartialsOfSize(const QueryArrays& queries, const KvBlockList& blocks, float* partials) {
   BatchScratch scratch;
   ClearReductions(scratch);
   BlockPrefetcher prefetcher(kHeadSize, 1);
   const QueryBatch<kHeadSize> batch(queries, 0, scratch, prefetcher);
   batch.SelectEveryQuery();
-  bool is_intact = true;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    prefetcher.StartBlock(blocks, index + 1);
-    const KvBlockLayout block(blocks[index].GetData(), kHeadSize);
-    float* partial = partials + index * GetPartialFloatCount(queries);
-    std::fill_n(partial, GetPartialFloatCount(queries), 0.0F);
-    batch.ComputeExponents(block, /*mask=*/nullptr);
-    batch.AddValues(block, partial + kPartialNumeratorOffset);
-    for (int query = 0; query < queries.query_count; query += kLaneCount) {
-      Store(Load(scratch.maxima + query), partial + query);
-      Store(batch.GetSums(query), partial + kPartialSumOffset + query);
-      Store(Load(scratch.sum_bounds + query), partial + kPartialBoundOffset + query);
-    }
-    is_intact &= IsBlockIntact<kHeadSize>(block, prefetcher);
-  }
-  return is_intact;
+  return ForEachBlock<kHeadSize>(blocks, prefetcher, [&](int index, const KvBlockLayout& block) {
+    batch.ComputePartial(block, partials + index * GetPartialFloatCount(queries));
+  });
 }
 
 template <int kHeadSize>
@@ -289,19 +296,12 @@ SizedAttentionKernels SelectAttentionKernels(int head_size) {
           FoldPartialsOfSize<kHeadSize>};
 }
 
-inline bool FoldCausalBlock(const QueryArrays& queries, const KvBlock& block,
-                            const CausalMask& mask, const SoftmaxArrays& softmax) {
-  return SelectAttentionKernels(queries.head_size)
-      .fold_blocks(queries, {&block, 1}, &mask, softmax);
+inline bool FoldBlocks(const QueryArrays& queries, const KvBlockList& blocks,
+                       const CausalMask* mask, const SoftmaxArrays& softmax) {
+  return SelectAttentionKernels(queries.head_size).fold_blocks(queries, blocks, mask, softmax);
 }
 
-inline bool FoldBlocks(const QueryArrays& queries, std::span<const KvBlock> blocks,
-                       const SoftmaxArrays& softmax) {
-  return SelectAttentionKernels(queries.head_size)
-      .fold_blocks(queries, blocks, /*mask=*/nullptr, softmax);
-}
-
-inline bool ComputePartials(const QueryArrays& queries, std::span<const KvBlock> blocks,
+inline bool ComputePartials(const QueryArrays& queries, const KvBlockList& blocks,
                             float* partials) {
   return SelectAttentionKernels(queries.head_size).compute_partials(queries, blocks, partials);
 }

@@ -17,6 +17,7 @@
 //   kCodeOffset                       0 or kUnsignedCodeOffset.
 //   MultiplyAdd(a, b, c)              a * b + c, rounded once.
 //   Max(a, b)                         a > b ? a : b.
+//   MaxMagnitude(a, b)                Max(|a|, |b|).
 //   HideValue(v)                      Makes the compiler compute v, and forget what it is.
 //   StoreLowBytes(words, destination) Stores the lowest byte of each lane.
 //   LookUpLanes(vector, indices)      vector[index % kLaneCount] in each lane.

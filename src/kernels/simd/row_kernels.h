@@ -116,12 +116,16 @@ SEQSPLIT_INLINE Floats FindMaxMagnitudes(Run& run) {
   return ReduceVectors<Reduction::kMax>(run);
 }
 
+SEQSPLIT_INLINE Floats ComputeInverseScales(Floats magnitudes) {
+  // Below this magnitude the inverse scale could overflow, so the row becomes zero.
+  constexpr float kMinMagnitude = 0x1p-100F;
+  return magnitudes > kMinMagnitude ? Broadcast(kMaxCode) / magnitudes : Floats{};
+}
+
 // `magnitude` becomes kMaxCode.
 SEQSPLIT_INLINE void RoundToCodes(std::span<const float> values, float magnitude, int code_offset,
                                   int8_t* codes) {
-  // Below this magnitude the inverse scale could overflow, so the row becomes zero.
-  constexpr float kMinMagnitude = 0x1p-100F;
-  const Floats inverse_scale = Broadcast(magnitude > kMinMagnitude ? kMaxCode / magnitude : 0);
+  const Floats inverse_scale = ComputeInverseScales(Broadcast(magnitude));
   const Floats addend = Broadcast(kRoundingAddend + static_cast<float>(code_offset));
   for (size_t index = 0; index < values.size(); index += kLaneCount) {
     const Words rounded = GetBits(MultiplyAdd(Load(&values[index]), inverse_scale, addend));

@@ -15,6 +15,10 @@ constexpr float kRoundingAddend = 0x1.8p23F;
 constexpr int kMantissaBitCount = 23;
 
 using LaneIndices = std::make_index_sequence<kLaneCount>;
+using UnsignedBytes [[gnu::vector_size(sizeof(Words))]] = uint8_t;
+
+// Shuffles are cheapest within a group of 128 bits.
+constexpr int kGroupLaneCount = std::min(kLaneCount, 4);
 
 template <typename Vector = Floats>
 SEQSPLIT_INLINE Vector Load(const void* source) {

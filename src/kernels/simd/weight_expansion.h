@@ -9,7 +9,6 @@ namespace {
 
 // No product of an index and a multiplier exceeds 255, so a 16-bit product expands two codes.
 using Halves [[gnu::vector_size(sizeof(Words))]] = uint16_t;
-using UnsignedBytes [[gnu::vector_size(sizeof(Words))]] = uint8_t;
 
 // The grid of each lane's column.
 struct LaneGrids {

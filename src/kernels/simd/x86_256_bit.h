@@ -13,6 +13,11 @@ SEQSPLIT_INLINE Floats MultiplyAdd(Floats left, Floats right, Floats addend) {
 
 SEQSPLIT_INLINE Floats Max(Floats left, Floats right) { return _mm256_max_ps(left, right); }
 
+SEQSPLIT_INLINE Floats MaxMagnitude(Floats left, Floats right) {
+  const __m256 signs = _mm256_set1_ps(-0.0F);
+  return Max(_mm256_andnot_ps(signs, left), _mm256_andnot_ps(signs, right));
+}
+
 SEQSPLIT_INLINE void HideValue(Ints& value) { asm volatile("" : "+x"(value)); }
 
 SEQSPLIT_INLINE void StoreLowBytes(Words words, int8_t* destination) {

@@ -66,6 +66,7 @@ void ForEachSegment(const char* input, const BlockEncoding& encoding, int head_s
                        .levels = GaussianQuantizer::Get(encoding.row_bit_count).GetLevels()};
   for (int first_row = 0; first_row < row_count; first_row += segment_row_count) {
     segment.row_count = std::min(segment_row_count, row_count - first_row);
+    segment.next_bytes = segment.bytes;
     use_segment(first_row, segment);
     segment.bytes += segment.CountBytes();
   }
@@ -244,8 +245,16 @@ bool IsWellFormedBlock(const char* input, const BlockEncoding& encoding, int hea
   return is_valid;
 }
 
-void BlockDecoder::DecodeRows(const char* input, const BlockEncoding& encoding, int first_row,
-                              const char* next_input) {
+void MeasureBlock(const char* input, const BlockEncoding& encoding, int head_size,
+                  float* magnitudes) {
+  if (!encoding.HasQuantizedRows()) return;
+  ForEachSegment(input, encoding, head_size, [&](int first_row, const LevelRows& segment) {
+    MeasureLevelRows(segment, magnitudes + 2 * first_row);
+  });
+}
+
+void BlockDecoder::DecodeRows(const char* input, const BlockEncoding& encoding,
+                              const float* magnitudes, int first_row, const char* next_input) {
   const int head_size = head_size_;
   const int row_count = encoding.GetRowCount();
   row_mask_ |= UINT64_MAX >> (kKvBlockRowCount - row_count) << first_row;
@@ -280,7 +289,8 @@ void BlockDecoder::DecodeRows(const char* input, const BlockEncoding& encoding, 
   ForEachSegment(input, encoding, head_size, [&](int segment_row, LevelRows segment) {
     const int row = first_row + segment_row;
     segment.next_bytes = next_input + (segment.bytes - input);
-    RequantizeLevelRows(segment, {rows_.key_scales + row, key_codes + row * head_size},
+    RequantizeLevelRows(segment, magnitudes + 2 * segment_row,
+                        {rows_.key_scales + row, key_codes + row * head_size},
                         {rows_.value_scales + row, value_codes + row * head_size});
   });
 }

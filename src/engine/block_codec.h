@@ -25,6 +25,16 @@ void EncodeBlock(const KvBlock& block, const BlockEncoding& encoding, int head_s
 // accepts. It does not verify the checksum.
 bool IsWellFormedBlock(const char* input, const BlockEncoding& encoding, int head_size);
 
+// Returns how many values MeasureBlock writes.
+inline int CountBlockMagnitudes(const BlockEncoding& encoding) {
+  return encoding.HasQuantizedRows() ? 2 * encoding.GetRowCount() : 0;
+}
+
+// Writes the greatest magnitude of each key and value below cache precision. BlockDecoder needs
+// them, and finding them takes a third of the time of decoding.
+void MeasureBlock(const char* input, const BlockEncoding& encoding, int head_size,
+                  float* magnitudes);
+
 // Collects decoded rows of one attention block, because writing a whole block is much faster than
 // writing each row.
 class BlockDecoder {
@@ -37,8 +47,8 @@ class BlockDecoder {
   // they represent, from `first_row` on: one for each token, or one for each mean, with its count
   // bias. Bytes that are not well formed give arbitrary rows. It prefetches as many bytes from
   // `next_input`, which need not be valid.
-  void DecodeRows(const char* input, const BlockEncoding& encoding, int first_row,
-                  const char* next_input);
+  void DecodeRows(const char* input, const BlockEncoding& encoding, const float* magnitudes,
+                  int first_row, const char* next_input);
 
   // Returns the rows so far. The others are unused.
   const KvRowViews& FinishRows();

@@ -20,7 +20,9 @@ namespace {
 bool DecodeBlock(const char* input, const BlockEncoding& encoding, int head_size,
                  const KvBlock& block, int first_row) {
   BlockDecoder decoder(head_size);
-  decoder.DecodeRows(input, encoding, first_row, input);
+  std::vector<float> magnitudes(CountBlockMagnitudes(encoding));
+  MeasureBlock(input, encoding, head_size, magnitudes.data());
+  decoder.DecodeRows(input, encoding, magnitudes.data(), first_row, input);
   if (encoding.GetRowCount() == kKvBlockRowCount) {
     block.WriteQuantizedRows(decoder.FinishRows());
   } else {

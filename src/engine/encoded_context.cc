@@ -36,6 +36,13 @@ std::vector<EncodedContext::BlockKey> EncodedContext::AddBlocks(
     }
   }
   std::ranges::stable_sort(added_rows, {}, &EncodedRows::key);
+  int magnitude_count = std::ssize(magnitudes_);
+  for (EncodedRows& rows : added_rows) {
+    rows.first_magnitude_index = magnitude_count;
+    magnitude_count += CountBlockMagnitudes(rows.encoding);
+  }
+  magnitudes_.reserve(magnitude_count);  // Unlike resize, it adds no spare capacity.
+  magnitudes_.resize(magnitude_count);
   std::vector<EncodedRows> all_rows(rows_.size() + added_rows.size());
   std::ranges::merge(rows_, added_rows, all_rows.begin(), {}, &EncodedRows::key, &EncodedRows::key);
   rows_ = std::move(all_rows);
@@ -57,8 +64,14 @@ std::span<const EncodedContext::EncodedRows> EncodedContext::FindRows(BlockKey k
                               [&](const EncodedRows& rows) { return rows.key != key; })};
 }
 
+uint32_t EncodedContext::SumMagnitudeWords(const EncodedRows& rows) const {
+  return SumWords(magnitudes_.data() + rows.first_magnitude_index,
+                  CountBlockMagnitudes(rows.encoding) * sizeof(float));
+}
+
 bool EncodedContext::IsIntact(const EncodedRows& rows) const {
-  return SumWords(rows.input, ComputeEncodedBlockSize(rows.encoding, head_size_)) == 0;
+  return SumWords(rows.input, ComputeEncodedBlockSize(rows.encoding, head_size_)) == 0 &&
+         SumMagnitudeWords(rows) == rows.magnitude_word_sum;
 }
 
 void EncodedContext::DecodeRows(std::span<const EncodedRows> block_rows,
@@ -66,12 +79,19 @@ void EncodedContext::DecodeRows(std::span<const EncodedRows> block_rows,
   for (const EncodedRows& rows : block_rows) {
     // A head's blocks are decoded in ascending order, and they lie in different pages.
     const size_t next_index = std::min(&rows - rows_.data() + block_rows.size(), rows_.size() - 1);
-    decoder.DecodeRows(rows.input, rows.encoding, rows.first_row, rows_[next_index].input);
+    decoder.DecodeRows(rows.input, rows.encoding, magnitudes_.data() + rows.first_magnitude_index,
+                       rows.first_row, rows_[next_index].input);
   }
 }
 
-std::optional<int> EncodedContext::DecodeBlock(BlockKey key, const KvBlock& destination) const {
+std::optional<int> EncodedContext::DecodeBlock(BlockKey key, const KvBlock& destination) {
   const std::span<const EncodedRows> block_rows = FindRows(key);
+  for (EncodedRows& rows :
+       std::span(rows_).subspan(block_rows.data() - rows_.data(), block_rows.size())) {
+    MeasureBlock(rows.input, rows.encoding, head_size_,
+                 magnitudes_.data() + rows.first_magnitude_index);
+    rows.magnitude_word_sum = SumMagnitudeWords(rows);
+  }
   BlockDecoder decoder(head_size_);
   DecodeRows(block_rows, decoder);
   if (key.block_index < 0) {

@@ -33,8 +33,8 @@ class EncodedContext final : public KvBlockLoader {
 
   // Overwrites `destination` with a block's rows so far, and marks the others unused. For the block
   // index -1 it keeps the others. If bytes are malformed or fail their checksum, it returns their
-  // position, and `destination` is unusable.
-  std::optional<int> DecodeBlock(BlockKey key, const KvBlock& destination) const;
+  // position, and `destination` is unusable. It may run on several threads, for different blocks.
+  std::optional<int> DecodeBlock(BlockKey key, const KvBlock& destination);
 
   // For a block that DecodeBlock has accepted, with all of its rows.
   bool LoadBlock(int kv_head, int block_index, const KvBlock& destination) const override;
@@ -47,16 +47,21 @@ class EncodedContext final : public KvBlockLoader {
     BlockKey key;
     int position = 0;
     int first_row = 0;
+    // In magnitudes_, where DecodeBlock writes the result of MeasureBlock.
+    int first_magnitude_index = 0;
+    uint32_t magnitude_word_sum = 0;
   };
 
   static std::vector<BlockKey> ListBlocks(std::span<const EncodedRows> all_rows);
   std::span<const EncodedRows> FindRows(BlockKey key) const;
+  uint32_t SumMagnitudeWords(const EncodedRows& rows) const;
   bool IsIntact(const EncodedRows& rows) const;
   void DecodeRows(std::span<const EncodedRows> block_rows, BlockDecoder& decoder) const;
 
   int head_size_ = 0;
   std::vector<SharedBytes> chunks_;
   std::vector<EncodedRows> rows_;  // Ordered by key.
+  std::vector<float> magnitudes_;
 };
 
 }  // namespace seqsplit

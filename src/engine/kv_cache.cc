@@ -145,7 +145,7 @@ void KvCache::AllocateContextBlocks(int layer) {
 }
 
 Status KvCache::DecodeBlocks(int layer, std::span<const EncodedContext::BlockKey> keys) {
-  const LayerBlocks& layer_blocks = layers_[layer];
+  LayerBlocks& layer_blocks = layers_[layer];
   const int count = std::ssize(keys);
   std::atomic<int> corrupt_position = -1;
   runtime_.pool.ParallelFor(DivideRoundingUp(count, kDecodeBatchSize), [&](int batch) {

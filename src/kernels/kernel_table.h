@@ -71,7 +71,9 @@ struct KernelTable {
   float (*quantize_activations)(std::span<const float> values, const float* next_values,
                                 const QuantizeOptions& options, RowPrecision precision,
                                 float* scratch, const ActivationCodes& row);
-  void (*requantize_levels)(const LevelRows& input, QuantizedVectors keys, QuantizedVectors values);
+  void (*measure_levels)(const LevelRows& input, float* magnitudes);
+  void (*requantize_levels)(const LevelRows& input, const float* magnitudes, QuantizedVectors keys,
+                            QuantizedVectors values);
   // Writes everything but the row checksums, which the second function then adds.
   void (*write_block_rows)(const KvRowViews& rows, int head_size, const KvBlockLayout& block);
   void (*write_row_checksums)(const KvRowViews& rows, int head_size, const KvBlockLayout& block);

@@ -4,8 +4,13 @@
 
 namespace seqsplit {
 
-void RequantizeLevelRows(const LevelRows& input, QuantizedVectors keys, QuantizedVectors values) {
-  GetKernelTable().requantize_levels(input, keys, values);
+void MeasureLevelRows(const LevelRows& input, float* magnitudes) {
+  GetKernelTable().measure_levels(input, magnitudes);
+}
+
+void RequantizeLevelRows(const LevelRows& input, const float* magnitudes, QuantizedVectors keys,
+                         QuantizedVectors values) {
+  GetKernelTable().requantize_levels(input, magnitudes, keys, values);
 }
 
 }  // namespace seqsplit

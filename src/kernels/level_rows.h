@@ -36,8 +36,13 @@ struct QuantizedVectors {
   int8_t* codes;
 };
 
-// Applies QuantizeRow to the key and the value of each row. Thread-safe; the bits are the same on
-// every machine.
-void RequantizeLevelRows(const LevelRows& input, QuantizedVectors keys, QuantizedVectors values);
+// Both functions are thread-safe, and give the same bits on every machine.
+
+// Writes the greatest magnitude of a component of each row's key, and then of each row's value.
+void MeasureLevelRows(const LevelRows& input, float* magnitudes);
+
+// Applies QuantizeRow to the key and the value of each row, given MeasureLevelRows's `magnitudes`.
+void RequantizeLevelRows(const LevelRows& input, const float* magnitudes, QuantizedVectors keys,
+                         QuantizedVectors values);
 
 }  // namespace seqsplit

@@ -74,7 +74,9 @@ class TestSegment {
     EXPECT_EQ(input.CountBytes(), bytes_.size());
     std::vector<float> scales(2 * row_count_);
     std::vector<int8_t> codes(scales.size() * head_size_);
-    RequantizeLevelRows(input, {scales.data(), codes.data()},
+    std::vector<float> magnitudes(scales.size());
+    MeasureLevelRows(input, magnitudes.data());
+    RequantizeLevelRows(input, magnitudes.data(), {scales.data(), codes.data()},
                         {&scales[row_count_], &codes[row_count_ * head_size_]});
     std::vector<float> result;
     for (size_t vector = 0; vector < scales.size(); ++vector) {

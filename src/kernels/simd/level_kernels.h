@@ -98,7 +98,7 @@ class ScaledLevels {
 // Writes the quads of a vector at cache precision.
 SEQSPLIT_INLINE void DequantizeQuads(const char* vector, int head_size, float* quads) {
   const auto scale = Load<float>(vector);
-  for (int begin = 0; begin < head_size; begin += kQuadLength) {
+  SEQSPLIT_UNROLL_QUADS for (int begin = 0; begin < head_size; begin += kQuadLength) {
     const auto codes = Load<Words>(vector + sizeof(scale) + begin);
     SEQSPLIT_UNROLL for (int depth = 0; depth < kStepDepth; ++depth) {
       const Ints signed_codes = reinterpret_cast<Ints>(codes << (24 - 8 * depth)) >> 24;
@@ -107,47 +107,49 @@ SEQSPLIT_INLINE void DequantizeQuads(const char* vector, int head_size, float* q
   }
 }
 
-// Writes the quads of one row's vector, and returns their greatest magnitude in each lane.
-template <int kBitCount, int kHeadSize>
-SEQSPLIT_INLINE Floats AddLevels(const char* vector, const float* levels, const float* mean,
-                                 float* quads) {
-  const char* indices = vector + sizeof(uint16_t);
-  const Words scale_words = Load<uint32_t>(indices - sizeof(uint32_t)) + Words{};
-  const ScaledLevels<1 << kBitCount> scaled_levels(levels, MakeFloats(scale_words & 0xffff0000));
-  Floats maxima = {};
-  SEQSPLIT_UNROLL_QUADS for (int begin = 0; begin < kHeadSize; begin += kQuadLength) {
-    const Words lanes = IndexSpreader<kBitCount>::LoadLanes(indices, begin + kQuadLength);
-    Quad quad;
-    SEQSPLIT_UNROLL for (int depth = 0; depth < kStepDepth; ++depth) {
-      const int offset = begin + depth * kLaneCount;
-      quad[depth] = Load(mean + offset) + scaled_levels.LookUpLevels(lanes >> depth * kBitCount);
-      Store(quad[depth], quads + offset);
-    }
-    const Floats quad_maxima = Max(MaxMagnitude(quad[0], quad[1]), MaxMagnitude(quad[2], quad[3]));
-    maxima = begin == 0 ? quad_maxima : Max(maxima, quad_maxima);
-  }
-  return maxima;
-}
+// One key or value of a segment.
+template <int kBitCount>
+class LevelVector {
+ public:
+  SEQSPLIT_INLINE LevelVector(const char* bytes, const float* levels, const float* mean)
+      : indices_(bytes + sizeof(uint16_t)),
+        mean_(mean),
+        levels_(levels, MakeFloats(BroadcastWord(indices_ - sizeof(uint32_t)) & 0xffff0000)) {}
 
-// Has the effect of RoundToCodes without an offset. The rounded value of an odd component, times
+  SEQSPLIT_INLINE void ComputeQuad(int begin, Quad& quad) const {
+    const Words lanes = IndexSpreader<kBitCount>::LoadLanes(indices_, begin + kQuadLength);
+    SEQSPLIT_UNROLL for (int depth = 0; depth < kStepDepth; ++depth) {
+      quad[depth] = Load(mean_ + begin + depth * kLaneCount) +
+                    levels_.LookUpLevels(lanes >> depth * kBitCount);
+    }
+  }
+
+ private:
+  SEQSPLIT_INLINE static Words BroadcastWord(const char* source) {
+    Ints words = Load<int32_t>(source) + Ints{};
+    HideValue(words);  // Otherwise g++ 12 masks the word in a general register.
+    return reinterpret_cast<Words>(words);
+  }
+
+  const char* indices_;
+  const float* mean_;
+  ScaledLevels<1 << kBitCount> levels_;
+};
+
+// Returns the codes of RoundToCodes without an offset. The rounded value of an odd component, times
 // 256, is a part of the addend that rounds the even one, which packs both without a shuffle. Every
 // addend is an even integer, so ties round as in RoundToCodes.
-template <int kHeadSize>
-SEQSPLIT_INLINE void RoundQuads(const float* quads, Floats inverse_scale, int8_t* codes) {
+SEQSPLIT_INLINE Words RoundQuad(const Quad& quad, Floats inverse_scale) {
   constexpr float kBase = 0x1p23F;
   constexpr float kAddend = kBase + kUnsignedCodeOffset;
   constexpr float kPairAddend = kAddend - 256 * kBase;  // Exact.
-  constexpr uint32_t kOffsetBits = std::bit_cast<uint32_t>(kBase) ^ 0x80808080;
-  SEQSPLIT_UNROLL_QUADS for (int begin = 0; begin < kHeadSize; begin += kQuadLength) {
-    Words pairs[2];
-    SEQSPLIT_UNROLL for (int pair = 0; pair < 2; ++pair) {
-      const float* even = quads + begin + 2 * pair * kLaneCount;
-      const Floats odd = MultiplyAdd(Load(even + kLaneCount), inverse_scale, Broadcast(kAddend));
-      const Floats addend = MultiplyAdd(odd, Broadcast(256), Broadcast(kPairAddend));
-      pairs[pair] = GetBits(MultiplyAdd(Load(even), inverse_scale, addend));
-    }
-    StoreBytes(pairs[1] << 16 ^ pairs[0] ^ kOffsetBits, codes + begin);
+  Words pairs[2];
+  SEQSPLIT_UNROLL for (int pair = 0; pair < 2; ++pair) {
+    const Floats odd = MultiplyAdd(quad[2 * pair + 1], inverse_scale, Broadcast(kAddend));
+    const Floats addend = MultiplyAdd(odd, Broadcast(256), Broadcast(kPairAddend));
+    pairs[pair] = GetBits(MultiplyAdd(quad[2 * pair], inverse_scale, addend));
   }
+  return pairs[1] << 16 ^ pairs[0] ^ (std::bit_cast<uint32_t>(kBase) ^ 0x80808080);
 }
 
 // Also advances `bytes`.
@@ -159,50 +161,118 @@ SEQSPLIT_INLINE void PrefetchBytes(const char*& bytes) {
   bytes += kByteCount;
 }
 
-// `side` is 0 for the keys and 1 for the values. A batch of rows shares the reduction of its maxima
-// and the divisions.
+// The keys or the values of a segment.
 template <int kBitCount, int kHeadSize>
-void RequantizeVectors(const LevelRows& input, int side, QuantizedVectors output) {
-  constexpr int kMeanSize = LevelRows::CountMeanBytes(kHeadSize);
-  constexpr int kVectorSize = LevelRows::CountVectorBytes(kHeadSize, kBitCount);
-  const int row_count = input.row_count;
-  const float* levels = input.levels.data();
-  alignas(kCacheLineByteCount) float mean[kHeadSize];
-  alignas(kCacheLineByteCount) float quads[kLaneCount][kHeadSize];
-  DequantizeQuads(input.bytes + side * kMeanSize, kHeadSize, mean);
-  const char* vector = input.bytes + 2 * kMeanSize + side * kVectorSize;
-  // Each side prefetches one half, at an even rate.
-  const char* next_bytes = input.next_bytes + side * (kMeanSize + row_count * kVectorSize);
-  PrefetchBytes<kMeanSize>(next_bytes);
-  Floats lane_maxima[kLaneCount];
-  for (int first = 0; first < row_count; first += kLaneCount) {
-    const int batch_size = std::min(kLaneCount, row_count - first);
-    for (int index = 0; index < batch_size; ++index, vector += 2 * kVectorSize) {
-      PrefetchBytes<kVectorSize>(next_bytes);
-      lane_maxima[index] = AddLevels<kBitCount, kHeadSize>(vector, levels, mean, quads[index]);
+class SegmentSide {
+ public:
+  // `side` is 0 for the keys and 1 for the values. `mean` is scratch memory for kHeadSize values.
+  SEQSPLIT_INLINE SegmentSide(const LevelRows& input, int side, float* mean)
+      : mean_(mean),
+        row_count_(input.row_count),
+        levels_(input.levels.data()),
+        vector_(input.bytes + 2 * kMeanSize + side * kVectorSize),
+        next_bytes_(input.next_bytes + side * (kMeanSize + row_count_ * kVectorSize)) {
+    DequantizeQuads(input.bytes + side * kMeanSize, kHeadSize, mean_);
+    PrefetchBytes<kMeanSize>(next_bytes_);
+  }
+
+  SEQSPLIT_INLINE void MeasureMagnitudes(float* magnitudes) {
+    for (int first = 0; first < row_count_; first += kLaneCount) {
+      const int batch_size = std::min(kLaneCount, row_count_ - first);
+      Floats lane_maxima[kLaneCount];
+      for (int index = 0; index < batch_size; ++index) lane_maxima[index] = FindNextMaxima();
+      for (int index = batch_size; index < kLaneCount; ++index) lane_maxima[index] = lane_maxima[0];
+      StorePartial(ReduceEachVector<Reduction::kMax>(lane_maxima), magnitudes + first, batch_size);
     }
-    for (int index = batch_size; index < kLaneCount; ++index) lane_maxima[index] = lane_maxima[0];
-    const Floats magnitudes = ReduceEachVector<Reduction::kMax>(lane_maxima);
-    float inverse_scales[kLaneCount];
-    Store(ComputeInverseScales(magnitudes), inverse_scales);
-    StorePartial(magnitudes / Broadcast(kMaxCode), output.scales + first, batch_size);
-    for (int index = 0; index < batch_size; ++index, output.codes += kHeadSize) {
-      RoundQuads<kHeadSize>(quads[index], Broadcast(inverse_scales[index]), output.codes);
+  }
+
+  SEQSPLIT_INLINE void QuantizeVectors(const float* magnitudes, QuantizedVectors output) {
+    float inverse_scales[kKvBlockRowCount];
+    for (int row = 0; row < row_count_; row += kLaneCount) {
+      const Floats batch = LoadPartial(magnitudes + row, row_count_ - row);
+      Store(ComputeInverseScales(batch), inverse_scales + row);
+      StorePartial(batch / Broadcast(kMaxCode), output.scales + row, row_count_ - row);
     }
+    for (int row = 0; row < row_count_; ++row, output.codes += kHeadSize) {
+      const LevelVector<kBitCount> vector = TakeNextVector();
+      const Floats inverse_scale = Broadcast(inverse_scales[row]);
+      SEQSPLIT_UNROLL_QUADS for (int begin = 0; begin < kHeadSize; begin += kQuadLength) {
+        Quad quad;
+        vector.ComputeQuad(begin, quad);
+        StoreBytes(RoundQuad(quad, inverse_scale), output.codes + begin);
+      }
+    }
+  }
+
+ private:
+  static constexpr int kMeanSize = LevelRows::CountMeanBytes(kHeadSize);
+  static constexpr int kVectorSize = LevelRows::CountVectorBytes(kHeadSize, kBitCount);
+
+  // Each side prefetches one half of the next segment, at an even rate.
+  SEQSPLIT_INLINE LevelVector<kBitCount> TakeNextVector() {
+    PrefetchBytes<kVectorSize>(next_bytes_);
+    return {std::exchange(vector_, vector_ + 2 * kVectorSize), levels_, mean_};
+  }
+
+  SEQSPLIT_INLINE Floats FindNextMaxima() {
+    const LevelVector<kBitCount> vector = TakeNextVector();
+    Floats maxima = {};
+    SEQSPLIT_UNROLL_QUADS for (int begin = 0; begin < kHeadSize; begin += kQuadLength) {
+      Quad quad;
+      vector.ComputeQuad(begin, quad);
+      maxima = Max(maxima, Max(MaxMagnitude(quad[0], quad[1]), MaxMagnitude(quad[2], quad[3])));
+    }
+    return maxima;
+  }
+
+  float* mean_;
+  int row_count_;
+  const float* levels_;
+  const char* vector_;
+  const char* next_bytes_;
+};
+
+template <int kBitCount, int kHeadSize>
+void MeasureLevelsOfSize(const LevelRows& input, float* magnitudes) {
+  for (int side = 0; side < 2; ++side, magnitudes += input.row_count) {
+    alignas(kCacheLineByteCount) float mean[kHeadSize];
+    SegmentSide<kBitCount, kHeadSize>(input, side, mean).MeasureMagnitudes(magnitudes);
   }
 }
 
-template <int kHeadSize = kMinHeadSize>
-void RequantizeLevels(const LevelRows& input, QuantizedVectors keys, QuantizedVectors values) {
-  if constexpr (kHeadSize < kMaxHeadSize) {
-    if (input.head_size > kHeadSize) return RequantizeLevels<2 * kHeadSize>(input, keys, values);
+template <int kBitCount, int kHeadSize>
+void RequantizeLevelsOfSize(const LevelRows& input, const float* magnitudes, QuantizedVectors keys,
+                            QuantizedVectors values) {
+  for (int side = 0; side < 2; ++side, magnitudes += input.row_count) {
+    alignas(kCacheLineByteCount) float mean[kHeadSize];
+    SegmentSide<kBitCount, kHeadSize>(input, side, mean)
+        .QuantizeVectors(magnitudes, side == 0 ? keys : values);
   }
-  static constexpr std::array kFunctions = {
-      RequantizeVectors<2, kHeadSize>, RequantizeVectors<3, kHeadSize>,
-      RequantizeVectors<4, kHeadSize>, RequantizeVectors<5, kHeadSize>,
-      RequantizeVectors<6, kHeadSize>, RequantizeVectors<7, kHeadSize>};
-  kFunctions[input.bit_count - 2](input, 0, keys);
-  kFunctions[input.bit_count - 2](input, 1, values);
+}
+
+struct SizedLevelKernels {
+  decltype(KernelTable::measure_levels) measure_levels;
+  decltype(KernelTable::requantize_levels) requantize_levels;
+};
+
+template <int kBitCount = 2, int kHeadSize = kMinHeadSize>
+SizedLevelKernels SelectLevelKernels(const LevelRows& input) {
+  if constexpr (kHeadSize < kMaxHeadSize) {
+    if (input.head_size > kHeadSize) return SelectLevelKernels<kBitCount, 2 * kHeadSize>(input);
+  }
+  if constexpr (kBitCount < 7) {
+    if (input.bit_count > kBitCount) return SelectLevelKernels<kBitCount + 1, kHeadSize>(input);
+  }
+  return {MeasureLevelsOfSize<kBitCount, kHeadSize>, RequantizeLevelsOfSize<kBitCount, kHeadSize>};
+}
+
+inline void MeasureLevels(const LevelRows& input, float* magnitudes) {
+  SelectLevelKernels(input).measure_levels(input, magnitudes);
+}
+
+inline void RequantizeLevels(const LevelRows& input, const float* magnitudes, QuantizedVectors keys,
+                             QuantizedVectors values) {
+  SelectLevelKernels(input).requantize_levels(input, magnitudes, keys, values);
 }
 
 }  // namespace

@@ -4,9 +4,16 @@
 #include <utility>
 
 #include "kernels/checksum.h"
+#include "kernels/prefetch.h"
 #include "plan/mask.h"
 
 namespace seqsplit {
+namespace {
+
+// The number of EncodedRows whose pages are prefetched together.
+constexpr size_t kPageBatchSize = 8;
+
+}  // namespace
 
 std::vector<EncodedContext::BlockKey> EncodedContext::AddBlocks(
     const ModelShape& shape, const Plan& plan, int begin, int layer,
@@ -74,11 +81,24 @@ bool EncodedContext::IsIntact(const EncodedRows& rows) const {
          SumMagnitudeWords(rows) == rows.magnitude_word_sum;
 }
 
+// The prefetch of a page that misses the TLB stalls the thread, but several misses overlap.
+void EncodedContext::PrefetchPages(size_t first_index) const {
+  constexpr int kPageByteCount = 4096;
+  for (size_t index = first_index; index < std::min(first_index + kPageBatchSize, rows_.size());
+       ++index) {
+    const int byte_count = ComputeEncodedBlockSize(rows_[index].encoding, head_size_);
+    for (int offset = 0; offset < byte_count; offset += kPageByteCount)
+      PrefetchLine(rows_[index].input + offset);
+    PrefetchLine(rows_[index].input + byte_count - 1);
+  }
+}
+
 void EncodedContext::DecodeRows(std::span<const EncodedRows> block_rows,
                                 BlockDecoder& decoder) const {
   for (const EncodedRows& rows : block_rows) {
     // A head's blocks are decoded in ascending order, and they lie in different pages.
     const size_t next_index = std::min(&rows - rows_.data() + block_rows.size(), rows_.size() - 1);
+    if (next_index % kPageBatchSize == 0) PrefetchPages(next_index);
     decoder.DecodeRows(rows.input, rows.encoding, magnitudes_.data() + rows.first_magnitude_index,
                        rows.first_row, rows_[next_index].input);
   }

@@ -56,6 +56,7 @@ class EncodedContext final : public KvBlockLoader {
   std::span<const EncodedRows> FindRows(BlockKey key) const;
   uint32_t SumMagnitudeWords(const EncodedRows& rows) const;
   bool IsIntact(const EncodedRows& rows) const;
+  void PrefetchPages(size_t first_index) const;
   void DecodeRows(std::span<const EncodedRows> block_rows, BlockDecoder& decoder) const;
 
   int head_size_ = 0;

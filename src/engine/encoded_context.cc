@@ -1,6 +1,7 @@
 #include "engine/encoded_context.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "kernels/checksum.h"
@@ -12,6 +13,10 @@ namespace {
 
 // The number of EncodedRows whose pages are prefetched together.
 constexpr size_t kPageBatchSize = 8;
+
+int CountMagnitudeWords(const BlockEncoding& encoding) {
+  return encoding.HasQuantizedRows() ? CountBlockMagnitudes(encoding) + 1 : 0;
+}
 
 }  // namespace
 
@@ -33,25 +38,24 @@ std::vector<EncodedContext::BlockKey> EncodedContext::AddBlocks(
       const BlockEncoding encoding =
           layout.SelectBlockEncoding(block.kind, shape.GetHeadIndex(layer, kv_head), block.range);
       if (const auto location = masks[kv_head].LocateBlock(encoding, block.range.begin)) {
-        added_rows.push_back({input,
-                              encoding,
-                              {kv_head, location->block_index},
-                              block.range.begin,
-                              location->first_row});
+        added_rows.push_back({input, encoding, block.range.begin, location->block_index,
+                              static_cast<int16_t>(location->first_row),
+                              static_cast<int16_t>(kv_head)});
       }
       input += ComputeEncodedBlockSize(encoding, head_size_);
     }
   }
-  std::ranges::stable_sort(added_rows, {}, &EncodedRows::key);
+  std::ranges::stable_sort(added_rows, {}, &EncodedRows::GetKey);
   int magnitude_count = std::ssize(magnitudes_);
   for (EncodedRows& rows : added_rows) {
     rows.first_magnitude_index = magnitude_count;
-    magnitude_count += CountBlockMagnitudes(rows.encoding);
+    magnitude_count += CountMagnitudeWords(rows.encoding);
   }
   magnitudes_.reserve(magnitude_count);  // Unlike resize, it adds no spare capacity.
   magnitudes_.resize(magnitude_count);
   std::vector<EncodedRows> all_rows(rows_.size() + added_rows.size());
-  std::ranges::merge(rows_, added_rows, all_rows.begin(), {}, &EncodedRows::key, &EncodedRows::key);
+  std::ranges::merge(rows_, added_rows, all_rows.begin(), {}, &EncodedRows::GetKey,
+                     &EncodedRows::GetKey);
   rows_ = std::move(all_rows);
   return ListBlocks(added_rows);
 }
@@ -60,25 +64,30 @@ std::vector<EncodedContext::BlockKey> EncodedContext::ListBlocks(
     std::span<const EncodedRows> all_rows) {
   std::vector<BlockKey> keys;
   for (const EncodedRows& rows : all_rows) {
-    if (keys.empty() || keys.back() != rows.key) keys.push_back(rows.key);
+    if (keys.empty() || keys.back() != rows.GetKey()) keys.push_back(rows.GetKey());
   }
   return keys;
 }
 
 std::span<const EncodedContext::EncodedRows> EncodedContext::FindRows(BlockKey key) const {
-  const auto first = std::ranges::lower_bound(rows_, key, {}, &EncodedRows::key);
+  const auto first = std::ranges::lower_bound(rows_, key, {}, &EncodedRows::GetKey);
   return {first, std::find_if(first, rows_.end(),
-                              [&](const EncodedRows& rows) { return rows.key != key; })};
+                              [&](const EncodedRows& rows) { return rows.GetKey() != key; })};
 }
 
-uint32_t EncodedContext::SumMagnitudeWords(const EncodedRows& rows) const {
-  return SumWords(magnitudes_.data() + rows.first_magnitude_index,
-                  CountBlockMagnitudes(rows.encoding) * sizeof(float));
+void EncodedContext::MeasureRows(const EncodedRows& rows) {
+  const int count = CountBlockMagnitudes(rows.encoding);
+  if (count == 0) return;
+  float* magnitudes = &magnitudes_[rows.first_magnitude_index];
+  MeasureBlock(rows.input, rows.encoding, head_size_, magnitudes);
+  const uint32_t checksum = -SumWords(magnitudes, count * sizeof(float));
+  std::memcpy(magnitudes + count, &checksum, sizeof(checksum));
 }
 
 bool EncodedContext::IsIntact(const EncodedRows& rows) const {
   return SumWords(rows.input, ComputeEncodedBlockSize(rows.encoding, head_size_)) == 0 &&
-         SumMagnitudeWords(rows) == rows.magnitude_word_sum;
+         SumWords(magnitudes_.data() + rows.first_magnitude_index,
+                  CountMagnitudeWords(rows.encoding) * sizeof(float)) == 0;
 }
 
 // The prefetch of a page that misses the TLB stalls the thread, but several misses overlap.
@@ -106,12 +115,7 @@ void EncodedContext::DecodeRows(std::span<const EncodedRows> block_rows,
 
 std::optional<int> EncodedContext::DecodeBlock(BlockKey key, const KvBlock& destination) {
   const std::span<const EncodedRows> block_rows = FindRows(key);
-  for (EncodedRows& rows :
-       std::span(rows_).subspan(block_rows.data() - rows_.data(), block_rows.size())) {
-    MeasureBlock(rows.input, rows.encoding, head_size_,
-                 magnitudes_.data() + rows.first_magnitude_index);
-    rows.magnitude_word_sum = SumMagnitudeWords(rows);
-  }
+  for (const EncodedRows& rows : block_rows) MeasureRows(rows);
   BlockDecoder decoder(head_size_);
   DecodeRows(block_rows, decoder);
   if (key.block_index < 0) {

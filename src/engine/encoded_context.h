@@ -42,19 +42,20 @@ class EncodedContext final : public KvBlockLoader {
  private:
   // One KV head of one EncodedBlock, and the rows of the attention block to which it decodes.
   struct EncodedRows {
+    BlockKey GetKey() const { return {kv_head, block_index}; }
+
     const char* input = nullptr;
     BlockEncoding encoding;
-    BlockKey key;
     int position = 0;
-    int first_row = 0;
-    // In magnitudes_, where DecodeBlock writes the result of MeasureBlock.
-    int first_magnitude_index = 0;
-    uint32_t magnitude_word_sum = 0;
+    int block_index = 0;
+    int16_t first_row = 0;
+    int16_t kv_head = 0;
+    int first_magnitude_index = 0;  // In magnitudes_.
   };
 
   static std::vector<BlockKey> ListBlocks(std::span<const EncodedRows> all_rows);
   std::span<const EncodedRows> FindRows(BlockKey key) const;
-  uint32_t SumMagnitudeWords(const EncodedRows& rows) const;
+  void MeasureRows(const EncodedRows& rows);
   bool IsIntact(const EncodedRows& rows) const;
   void PrefetchPages(size_t first_index) const;
   void DecodeRows(std::span<const EncodedRows> block_rows, BlockDecoder& decoder) const;
@@ -62,6 +63,8 @@ class EncodedContext final : public KvBlockLoader {
   int head_size_ = 0;
   std::vector<SharedBytes> chunks_;
   std::vector<EncodedRows> rows_;  // Ordered by key.
+  // For the rows below cache precision: the result of MeasureBlock, and a word that makes SumWords
+  // of both 0.
   std::vector<float> magnitudes_;
 };
 

@@ -27,8 +27,21 @@ constexpr double kSevenBitSavedShare = 0.18;
 
 // The scales, bias and checksum of a row of one head in the engine's cache; see KvBlockHeader.
 constexpr double kCacheRowHeaderBytes = 24;
-// The size of EncodedRows, of which a generating task has one for each head and input block.
+// An EncodedContext has an entry for each head and input block, and below cache precision a
+// checksum and two magnitudes for each row.
 constexpr double kIndexEntryBytes = 40;
+
+double CountIndexBytesPerToken(const SequenceLayout& layout) {
+  const int head_count = layout.GetShape().layer_count * layout.GetShape().kv_head_count;
+  double byte_count = kIndexEntryBytes * head_count;
+  for (int head_index = 0; head_index < head_count; ++head_index) {
+    const BlockEncoding encoding =
+        layout.SelectBlockEncoding(ContextKind::kSummary, head_index, layout.GetPrefixEnd());
+    if (encoding.HasQuantizedRows())
+      byte_count += sizeof(float) * (1.0 + 2 * encoding.GetRowCount());
+  }
+  return byte_count / kBlockTokenCount;
+}
 
 double CountProjectionWeights(const ModelShape& shape, int layer) {
   return static_cast<double>(shape.GetQkvSize(layer)) * shape.hidden_size;
@@ -113,8 +126,7 @@ CostModel::CostModel(const ModelShape& shape, const CompressionSettings& compres
       allows_partial_blocks_(seqsplit::AllowsPartialBlocks(compression)),
       window_row_count_(CountWindowHaloTokens(shape) + kBlockTokenCount),
       logit_operations_(2 * kWeightReadTokenCount * CountReadWeights(shape, shape.layer_count, 1)),
-      index_bytes_per_token_(kIndexEntryBytes * shape.layer_count * shape.kv_head_count /
-                             kBlockTokenCount) {
+      index_bytes_per_token_(CountIndexBytesPerToken({shape, compression})) {
   // Per-layer inputs need the embeddings beside the hidden states.
   const int state_size = (shape.per_layer_input_size > 0 ? 2 : 1) * shape.hidden_size;
   // An attention state has a code and a float for each query value, and four floats for each query.

@@ -117,6 +117,7 @@ struct DeleteCall {
   AccessCheck check_access;  // Optional.
   // Set if `conversation` is a blob that this one replaces; see ParseSuccessorKey.
   std::string successor_conversation;
+  std::string copy_key;  // Optional, if `conversation` is a deleted blob; see AppendCopyKey.
 };
 
 // One RecordsListed has at most this many records.
@@ -161,6 +162,8 @@ struct RegistryChange {
   std::vector<DeleteCall> conversation_deletions;  // Each has a `conversation`.
   // Every node erases the cached contexts with one of these ResponseHeader::context_tags.
   std::vector<std::string> erased_context_tags;
+  // The change fails with kConflict if the catalog has the deletion marker with one of these keys.
+  std::vector<std::string> absent_marker_keys;
 };
 
 // One of these ends the kUnavailable message of a change.

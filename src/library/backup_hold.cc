@@ -2,6 +2,9 @@
 
 #include <sstream>
 
+#include "cluster/listed_metadata.h"
+#include "cluster/replication/deletion_markers.h"
+
 namespace seqsplit {
 namespace {
 
@@ -59,6 +62,11 @@ Result<bool> QueryBackupHold(ClusterClient& client) {
 bool HasBackupHold(const RegistryReader& read_registry, int64_t cluster_time_ms) {
   const std::string expiry = ReadExactValue(read_registry, kHoldKey);
   return !expiry.empty() && cluster_time_ms < std::stoll(expiry);
+}
+
+std::string FormatDeferredMarkerKey(const std::string& owner_id, const std::string& blob_id) {
+  return FormatConversationKey(owner_id + std::string(kDeferredMarkerPrincipalSuffix),
+                               HashConversation(blob_id));
 }
 
 }  // namespace seqsplit

@@ -24,4 +24,6 @@ Result<bool> QueryBackupHold(ClusterClient& client);
 // They erase nothing, and a restore or a merge reads them as those of the replaced blobs.
 inline constexpr std::string_view kDeferredMarkerPrincipalSuffix = "/deferred";
 
+std::string FormatDeferredMarkerKey(const std::string& owner_id, const std::string& blob_id);
+
 }  // namespace seqsplit

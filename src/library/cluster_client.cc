@@ -4,6 +4,12 @@
 
 namespace seqsplit {
 
+std::unexpected<Error> MakeWaitTimeoutError() {
+  return MakeError(ErrorCode::kUnavailable,
+                   "Concurrent changes delayed this one for {} s. Repeat it.",
+                   kChangeWaitTimeout.count());
+}
+
 std::future<ClientEvent> ClusterClient::StartCall(ClientCall call) {
   const auto promise = std::make_shared<std::promise<ClientEvent>>();
   std::future<ClientEvent> future = promise->get_future();
@@ -36,6 +42,21 @@ Status ClusterClient::ChangeRegistry(AccessCheck check_access,
   SEQSPLIT_RETURN_IF_ERROR(RunCall<ChangeApplied>(ChangeRegistryCall{
       .build_change = std::move(build_change), .check_access = std::move(check_access)}));
   return {};
+}
+
+Result<ChangeApplied> ClusterClient::RunOrderedChange(
+    AccessCheck check_access, decltype(ChangeRegistryCall::build_change) build_change) {
+  const std::unique_lock lock(proposal_mutex_, kChangeWaitTimeout);
+  if (!lock) return MakeWaitTimeoutError();
+  auto build_ordered_change = [build_change = std::move(build_change)](
+                                  const RegistryReader& read_registry) -> Result<RegistryChange> {
+    SEQSPLIT_ASSIGN_OR_RETURN(RegistryChange change, build_change(read_registry));
+    change.is_ordered = true;
+    change.awaits_leases = false;
+    return change;
+  };
+  return RunCall<ChangeApplied>(ChangeRegistryCall{.build_change = std::move(build_ordered_change),
+                                                   .check_access = std::move(check_access)});
 }
 
 RegistryReader ClusterClient::CreateRegistryReader(Status& status) {

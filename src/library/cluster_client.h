@@ -3,9 +3,15 @@
 #include <atomic>
 #include <future>
 
+#include "base/timed_mutex.h"
 #include "cluster/cluster_service.h"
 
 namespace seqsplit {
+
+// How long a change waits for a lock, or for the earlier ordered changes of its node.
+inline constexpr std::chrono::seconds kChangeWaitTimeout(20);
+
+std::unexpected<Error> MakeWaitTimeoutError();
 
 // Blocking calls of a node's core. Thread-safe.
 class ClusterClient {
@@ -35,6 +41,11 @@ class ClusterClient {
   Status ChangeRegistry(AccessCheck check_access,
                         decltype(ChangeRegistryCall::build_change) build_change);
 
+  // The same for an ordered change, which is atomic with `check_access` and `build_change`. It
+  // returns once a majority has it, so only later changes are certain to see it.
+  Result<ChangeApplied> RunOrderedChange(AccessCheck check_access,
+                                         decltype(ChangeRegistryCall::build_change) build_change);
+
   // Makes every running and later call fail with kUnavailable.
   void StopCalls() { is_stopped_ = true; }
 
@@ -43,6 +54,7 @@ class ClusterClient {
 
   ClusterService& service_;
   std::atomic<bool> is_stopped_ = false;
+  TimedMutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
 };
 
 // Both return the value of exactly `key`, or an empty string.

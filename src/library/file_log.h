@@ -1,7 +1,7 @@
 #pragma once
 
-// Each node has two registry entries with one line for a file: its latest changes, which tell the
-// other nodes what to list again, and its running writes, which it completes after a crash.
+// Each node has registry entries with one line for a file: its latest changes, which tell the other
+// nodes what to list again, and its running writes, which it completes after a crash.
 
 #include "cluster/client_call.h"
 
@@ -10,6 +10,9 @@ namespace seqsplit {
 // Both are followed by a node's ID, and start with kLibraryLogKeyPrefix.
 inline constexpr const char* kChangeLogKeyPrefix = "library_log/changes/";
 inline constexpr const char* kWriteLogKeyPrefix = "library_log/writes/";
+// Follows the node's ID in the key of the change log that its ordered changes write. Such a change
+// is applied some time after it is built, and would overwrite the lines of unordered ones.
+inline constexpr const char* kOrderedLogKeySuffix = "/ordered";
 
 inline constexpr size_t kMaxLoggedChangeCount = 64;
 inline constexpr const char* kAnyLoggedId = "*";

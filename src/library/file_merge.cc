@@ -120,8 +120,9 @@ Status DeferReplacements(Library& library, wire::MergeBatch& batch) {
         continue;
       deferred_keys.insert(successor->first);
       if (table->IsObsolete(file)) continue;
-      SEQSPLIT_RETURN_IF_ERROR(
-          library.ReplaceBlobs({.person_id = owner_id}, {file}, successor->second));
+      SEQSPLIT_RETURN_IF_ERROR(library.ReplaceBlobs({.person_id = owner_id}, {file},
+                                                    successor->second,
+                                                    /*requires_current_successor=*/false));
     }
   }
   auto& entries = *batch.mutable_entries();

@@ -5,9 +5,7 @@
 #include <ranges>
 #include <thread>
 
-#include "cluster/listed_metadata.h"
 #include "cluster/merge/merge_rules.h"
-#include "cluster/replication/deletion_markers.h"
 #include "library/backup_hold.h"
 #include "library/blob_records.h"
 #include "library/object_deletions.h"
@@ -48,20 +46,48 @@ Result<std::vector<ManifestList>> ListManifestsConcurrently(ClusterClient& clien
   return lists;
 }
 
-// Removes the files that have the marker of a replacement whose erasure is deferred. An incomplete
-// list can lack the manifest that states the replacement, or that of the successor.
-Status RemoveReplacedFiles(ClusterClient& client, const std::string& owner_id, FilesById& files) {
+// Returns those of `blob_ids` that have the marker of a replacement whose erasure is deferred.
+Result<std::set<std::string>> SelectReplacedBlobs(ClusterClient& client,
+                                                  const std::string& owner_id,
+                                                  const std::vector<std::string>& blob_ids) {
   constexpr size_t kMaxKeyCountPerCall = 1024;  // A call occupies the core's thread.
-  const std::string principal = owner_id + std::string(kDeferredMarkerPrincipalSuffix);
-  std::map<std::string, std::string> file_ids;  // By marker key.
-  for (const auto& [id, file] : files)
-    file_ids[FormatConversationKey(principal, HashConversation(file->blob_id))] = id;
-  for (auto entry = file_ids.begin(); entry != file_ids.end();) {
+  std::map<std::string, std::string> blob_ids_by_key;
+  for (const std::string& id : blob_ids)
+    blob_ids_by_key[FormatDeferredMarkerKey(owner_id, id)] = id;
+  std::set<std::string> replaced_ids;
+  for (auto entry = blob_ids_by_key.begin(); entry != blob_ids_by_key.end();) {
     ReadRegistryCall call{.key_prefix = kRestoreKeyPrefix, .requires_lease = false};
-    for (; entry != file_ids.end() && call.marker_keys.size() < kMaxKeyCountPerCall; ++entry)
+    for (; entry != blob_ids_by_key.end() && call.marker_keys.size() < kMaxKeyCountPerCall; ++entry)
       call.marker_keys.push_back(entry->first);
     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read, client.RunCall<RegistryRead>(call));
-    for (const std::string& key : read.marker_keys) files.erase(file_ids.at(key));
+    for (const std::string& key : read.marker_keys) replaced_ids.insert(blob_ids_by_key.at(key));
+  }
+  return replaced_ids;
+}
+
+// An incomplete list can lack the manifest that states a replacement, or that of the successor.
+Status RemoveReplacedFiles(ClusterClient& client, const std::string& owner_id, FilesById& files) {
+  std::vector<std::string> blob_ids;
+  for (const auto& [id, file] : files) blob_ids.push_back(file->blob_id);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto replaced_ids,
+                            SelectReplacedBlobs(client, owner_id, blob_ids));
+  std::erase_if(files,
+                [&](const auto& item) { return replaced_ids.contains(item.second->blob_id); });
+  return {};
+}
+
+// A replacement commits with its marker, and its node can fail before the manifest. This makes such
+// a blob its own successor, so that it is obsolete.
+Status ApplyDeferredMarkers(ClusterClient& client, const std::string& owner_id,
+                            std::vector<FileInfo>& files) {
+  std::vector<std::string> blob_ids;
+  for (const FileInfo& file : files) {
+    if (file.successor_blob_id.empty()) blob_ids.push_back(file.blob_id);
+  }
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto replaced_ids,
+                            SelectReplacedBlobs(client, owner_id, blob_ids));
+  for (FileInfo& file : files) {
+    if (replaced_ids.contains(file.blob_id)) file.successor_blob_id = file.blob_id;
   }
   return {};
 }
@@ -178,8 +204,11 @@ Result<ReachableFiles> FileTables::ListChangedFiles(const std::string& owner_id,
   for (const std::string& file_id : file_ids) manifests.erase(file_id);
   for (ManifestList& list : lists) {
     files.is_complete &= list.is_complete;
+    std::vector<FileInfo> latest_manifests = SelectLatestManifests(std::move(list.manifests));
+    if (list.is_complete)
+      SEQSPLIT_RETURN_IF_ERROR(ApplyDeferredMarkers(client_, owner_id, latest_manifests));
     const std::scoped_lock lock(mutex_);
-    for (FileInfo& manifest : SelectLatestManifests(std::move(list.manifests))) {
+    for (FileInfo& manifest : latest_manifests) {
       // A log line can arrive before the marker of its deletion, and causes no second list.
       if (deleted_blob_ids_.contains(manifest.blob_id)) continue;
       const auto file = std::make_shared<const FileInfo>(std::move(manifest));

@@ -33,12 +33,18 @@ Status CheckWriteAccess(const RegistryReader& read_registry, const LibraryUser& 
   return {};
 }
 
-// Only `node_id` writes its log, and its core applies an unordered change as soon as it is built.
-// So no line is lost.
-RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std::string& node_id,
-                                 const std::vector<FileLogLine>& lines) {
-  RegistryChange change{.writes = {BuildLogAppend(read_registry, kChangeLogKeyPrefix + node_id,
-                                                  lines, kMaxLoggedChangeCount)}};
+bool CanEraseReplacedBlob(bool has_hold, const RegistryEntries& write_logs,
+                          const std::string& successor_blob_id) {
+  return !has_hold && !HasLoggedWrite(write_logs, successor_blob_id);
+}
+
+// Adds `lines` and the markers of their deletions to `change`. `log_name` starts with this node's
+// ID. Its core applies an unordered change as soon as it is built, so no line is lost.
+RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std::string& log_name,
+                                 const std::vector<FileLogLine>& lines,
+                                 RegistryChange change = {}) {
+  change.writes.push_back(
+      BuildLogAppend(read_registry, kChangeLogKeyPrefix + log_name, lines, kMaxLoggedChangeCount));
   for (const FileLogLine& line : lines) {
     if (!line.is_deletion) continue;
     change.conversation_deletions.push_back({.principal = GetBlobPrincipal(line.owner_id),
@@ -46,6 +52,24 @@ RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std:
                                              .successor_conversation = line.successor_blob_id});
   }
   return change;
+}
+
+std::vector<FileLogLine> BuildDeletionLines(const std::string& owner_id,
+                                            const std::vector<FileInfo>& files) {
+  std::vector<FileLogLine> lines;
+  for (const FileInfo& file : files) {
+    // An earlier attempt can have left its marker without its log line. This change confirms both.
+    FileLogLine line{GenerateChangeId(), owner_id, file.id};
+    if (!file.blob_id.empty()) {
+      if (std::ranges::count(lines, file.blob_id, &FileLogLine::blob_id) > 0) continue;
+      line.blob_id = file.blob_id;
+      line.is_deletion = true;
+    }
+    if (GetListTime(file) != 0 && !IsInternalPurpose(file.purpose))
+      AppendListTime(GetListTime(file), line);
+    lines.push_back(std::move(line));
+  }
+  return lines;
 }
 
 }  // namespace
@@ -90,33 +114,56 @@ Status FileWriter::FinishWrite(const std::string& write_log_key, const FileLogLi
       });
 }
 
+Status FileWriter::CommitRemoval(const LibraryUser& user, const std::string& owner_id,
+                                 ChangeBuilder build_change) {
+  SEQSPLIT_RETURN_IF_ERROR(client_.RunOrderedChange(
+      user.check_access,
+      [=, build_change = std::move(build_change)](
+          const RegistryReader& read_registry) -> Result<RegistryChange> {
+        SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, owner_id));
+        return build_change(read_registry);
+      }));
+  // The wait for a slow node is a separate change, so that it delays no other proposal.
+  return MarkUnconfirmed(
+      client_.ChangeRegistry(nullptr, [](const RegistryReader&) { return RegistryChange(); }));
+}
+
 Status FileWriter::DeleteFiles(const LibraryUser& user, const std::string& owner_id,
                                const std::vector<FileInfo>& files, RegistryChange change) {
-  std::vector<FileLogLine> lines;
-  for (const FileInfo& file : files) {
-    // An earlier attempt can have left its marker without its log line. This change confirms both.
-    FileLogLine line{GenerateChangeId(), owner_id, file.id};
-    if (!file.blob_id.empty()) {
-      if (std::ranges::count(lines, file.blob_id, &FileLogLine::blob_id) > 0) continue;
-      line.blob_id = file.blob_id;
-      line.is_deletion = true;
-    }
-    if (GetListTime(file) != 0 && !IsInternalPurpose(file.purpose))
-      AppendListTime(GetListTime(file), line);
-    lines.push_back(std::move(line));
-  }
-  return client_.ChangeRegistry(
-      user.check_access,
-      [=, change = std::move(change),
-       node_id = node_id_](const RegistryReader& read_registry) -> Result<RegistryChange> {
-        SEQSPLIT_RETURN_IF_ERROR(CheckWriteAccess(read_registry, user, owner_id));
-        RegistryChange result = BuildAnnouncement(read_registry, node_id, lines);
-        std::ranges::copy(change.writes, std::back_inserter(result.writes));
-        std::ranges::copy(change.conversation_deletions,
-                          std::back_inserter(result.conversation_deletions));
-        result.erased_context_tags = change.erased_context_tags;
-        return result;
+  return CommitRemoval(
+      user, owner_id,
+      [lines = BuildDeletionLines(owner_id, files), change = std::move(change),
+       log_name = node_id_ + kOrderedLogKeySuffix](const RegistryReader& read_registry) {
+        return BuildAnnouncement(read_registry, log_name, lines, change);
       });
+}
+
+Status FileWriter::ReplaceFiles(const LibraryUser& user, const std::vector<FileInfo>& files,
+                                const std::string& successor_blob_id,
+                                const RegistryChange& change) {
+  const std::string& owner_id = files.back().owner_id;
+  SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
+                            client_.RunCall<RegistryRead>(ReadRegistryCall{kWriteLogKeyPrefix}));
+  const auto build_change = [=, deletion_lines = BuildDeletionLines(owner_id, files),
+                             log_name = node_id_ + kOrderedLogKeySuffix,
+                             time_ms = read.cluster_time_ms](const RegistryReader& read_registry) {
+    const bool can_erase =
+        CanEraseReplacedBlob(HasBackupHold(read_registry, time_ms),
+                             read_registry(kWriteLogKeyPrefix), successor_blob_id);
+    RegistryChange result = change;
+    std::vector<FileLogLine> lines = deletion_lines;
+    for (FileLogLine& line : lines) {
+      line.successor_blob_id = successor_blob_id;
+      line.is_deletion = can_erase;
+      if (can_erase) continue;
+      result.conversation_deletions.push_back(
+          {.principal = owner_id + std::string(kDeferredMarkerPrincipalSuffix),
+           .conversation = line.blob_id,
+           .successor_conversation = successor_blob_id});
+    }
+    return BuildAnnouncement(read_registry, log_name, lines, std::move(result));
+  };
+  return CommitRemoval(user, owner_id, build_change);
 }
 
 Status FileWriter::EraseObsoleteFiles(const FileTable& table) {
@@ -136,7 +183,7 @@ Status FileWriter::EraseObsoleteFiles(const FileTable& table) {
     std::vector<FileLogLine> lines = obsolete_lines;
     std::erase_if(lines, [&](const FileLogLine& line) {
       return !line.successor_blob_id.empty() &&
-             (has_hold || HasLoggedWrite(write_logs, line.successor_blob_id));
+             !CanEraseReplacedBlob(has_hold, write_logs, line.successor_blob_id);
     });
     return lines.empty() ? RegistryChange() : BuildAnnouncement(read_registry, node_id, lines);
   };

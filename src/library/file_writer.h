@@ -23,9 +23,14 @@ class FileWriter {
   Status WriteFile(const LibraryUser& user, const FileInfo& file,
                    const std::function<Status()>& write_records);
 
-  // Erases the blobs of `files` for `user`, in one change with the contents of `change`.
+  // Erases the blobs of `files` for `user`, in one ordered change with the contents of `change`.
   Status DeleteFiles(const LibraryUser& user, const std::string& owner_id,
                      const std::vector<FileInfo>& files, RegistryChange change);
+
+  // The same with markers that name `successor_blob_id`. While EraseObsoleteFiles would keep the
+  // blobs, it writes deferred markers, which only hide them.
+  Status ReplaceFiles(const LibraryUser& user, const std::vector<FileInfo>& files,
+                      const std::string& successor_blob_id, const RegistryChange& change);
 
   // Erases the obsolete files of `table`, except replaced ones during a backup and those whose
   // successor is not confirmed.
@@ -50,6 +55,11 @@ class FileWriter {
   Result<std::vector<FileLogLine>> FinishInterruptedWrites();
 
  private:
+  using ChangeBuilder = std::function<RegistryChange(const RegistryReader&)>;
+
+  // Orders the result of `build_change`, and returns once every node that answers has it.
+  Status CommitRemoval(const LibraryUser& user, const std::string& owner_id,
+                       ChangeBuilder build_change);
   Status FinishWrite(const std::string& write_log_key, const FileLogLine& line);
   Status FinishInterruptedWrite(const std::string& write_log_key, FileLogLine line);
   bool IsRunning(const std::string& change_id);

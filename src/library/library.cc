@@ -321,13 +321,13 @@ Result<FileInfo> Library::UpdateFile(const LibraryUser& user, const std::string&
     if (read.error().code != ErrorCode::kNotFound)
       return std::unexpected(MarkUnconfirmed(std::unexpected(read.error())).error());
   }
-  const auto write_manifest = [&](int64_t revision) -> Status {
+  const auto write_manifest = [&](const LibraryUser& holder, int64_t revision) -> Status {
     SEQSPLIT_RETURN_IF_ERROR(apply_change());
     file.revision = std::max(revision, file.revision + 1);
-    return writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
+    return writer_.WriteFile(holder, file, [&] { return WriteManifest(client_, file); });
   };
   SEQSPLIT_RETURN_IF_ERROR(
-      revisions_.RunExclusively(owner_id, file_id, file.revision + 1, write_manifest));
+      revisions_.RunExclusively(user, owner_id, file_id, file.revision + 1, write_manifest));
   std::ignore = EraseSupersededManifests(file);  // The next update repeats it.
   return file;
 }

@@ -107,11 +107,11 @@ class Library final : public LibraryReader {
                      const std::string& file_id, const std::string& successor_id,
                      const DeletionHook& before_deletion = {});
 
-  // Makes the blobs of `files`, which are of one file, obsolete by a manifest of their own, so that
-  // no change of the successor can undo that. If `successor` is given, it fails with kConflict
-  // unless that is still current. A merge gives none, because it repeats a past replacement.
+  // Replaces the blobs of `files`, which are of one file, in one ordered change. With
+  // `requires_current_successor`, that fails with kConflict if the successor is deleted or replaced
+  // by then. A merge needs no such check, because it repeats a past replacement.
   Status ReplaceBlobs(const LibraryUser& user, const std::vector<FileInfo>& files,
-                      const std::string& successor_blob_id, const FileInfo* successor = nullptr);
+                      const std::string& successor_blob_id, bool requires_current_successor);
 
   // Deletes the objects of the internal `files` with all their versions; see object_deletions.h.
   Status DeleteObjects(const LibraryUser& user, const std::string& owner_id,
@@ -144,9 +144,10 @@ class Library final : public LibraryReader {
   Result<std::vector<FileInfo>> ListCurrentBlobs(const FileTable& table,
                                                  const std::string& owner_id,
                                                  const std::string& file_id);
-  Status RunDeletion(const std::string& owner_id, const std::string& file_id,
-                     const DeletionHook& before_deletion,
-                     const std::function<Status()>& delete_file);
+  // Calls `delete_file` with `user`, or with the holder of the lock that `before_deletion` needs.
+  Status RunDeletion(const LibraryUser& user, const std::string& owner_id,
+                     const std::string& file_id, const DeletionHook& before_deletion,
+                     const std::function<Status(const LibraryUser&)>& delete_file);
   Status ReplaceLockedFile(const LibraryUser& user, const std::string& owner_id,
                            const std::string& file_id, const std::string& successor_id);
   Status EraseSupersededManifests(const FileInfo& file);

@@ -5,7 +5,7 @@
 #include "base/wall_clock.h"
 #include "cluster/merge/merge_rules.h"
 #include "library/backup_hold.h"
-#include "library/blob_replacement.h"
+#include "library/edit_markers.h"
 #include "library/library.h"
 #include "library/object_deletions.h"
 
@@ -43,22 +43,24 @@ std::unexpected<Error> MakeMissingSuccessorError(const std::string& file_id) {
 Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
                            const std::string& file_id, const DeletionHook& before_deletion) {
   SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
-  return RunDeletion(owner_id, file_id, before_deletion, [&] {
-    return DeleteBlobs(user, owner_id, file_id, restore_version > 0 && IsMatterPrincipal(owner_id));
+  return RunDeletion(user, owner_id, file_id, before_deletion, [&](const LibraryUser& holder) {
+    return DeleteBlobs(holder, owner_id, file_id,
+                       restore_version > 0 && IsMatterPrincipal(owner_id));
   });
 }
 
 // The lock is that of UpdateFile. A replacement takes it after its own two, so none can deadlock.
-Status Library::RunDeletion(const std::string& owner_id, const std::string& file_id,
-                            const DeletionHook& before_deletion,
-                            const std::function<Status()>& delete_file) {
-  if (!before_deletion) return delete_file();
-  return revisions_.RunExclusively(owner_id, file_id, 0, [&](int64_t) -> Status {
+Status Library::RunDeletion(const LibraryUser& user, const std::string& owner_id,
+                            const std::string& file_id, const DeletionHook& before_deletion,
+                            const std::function<Status(const LibraryUser&)>& delete_file) {
+  if (!before_deletion) return delete_file(user);
+  const auto check_and_delete = [&](const LibraryUser& holder, int64_t /*revision*/) -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
     SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListCurrentBlobs(*table, owner_id, file_id));
     if (!files.empty()) SEQSPLIT_RETURN_IF_ERROR(before_deletion(files.back()));
-    return delete_file();
-  });
+    return delete_file(holder);
+  };
+  return revisions_.RunExclusively(user, owner_id, file_id, 0, check_and_delete);
 }
 
 Status Library::RecordDeletionOfCopies(const LibraryUser& user, const std::string& file_id) {
@@ -111,15 +113,20 @@ Status Library::ReplaceFile(const LibraryUser& user, const std::string& owner_id
                             const DeletionHook& before_deletion) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   if (successor_id == file_id) return ReplaceLockedFile(user, owner_id, file_id, successor_id);
-  // Without both locks, simultaneous replacements could form a cycle, which leaves no version.
-  const auto run_exclusively = [&](const std::string& id, const std::function<Status()>& change) {
-    return revisions_.RunExclusively(owner_id, "replacement/" + id, 0,
-                                     [&](int64_t) { return change(); });
+  // ReplaceBlobs prevents a cycle by itself. The locks keep the loser of two opposite replacements
+  // from updating its successor, and exclude those of release 0.3.1, which commit by a manifest.
+  const auto run_exclusively = [&](const LibraryUser& caller, const std::string& id,
+                                   const std::function<Status(const LibraryUser&)>& change) {
+    return revisions_.RunExclusively(
+        caller, owner_id, "replacement/" + id, 0,
+        [&](const LibraryUser& holder, int64_t /*revision*/) { return change(holder); });
   };
-  return run_exclusively(std::min(file_id, successor_id), [&] {
-    return run_exclusively(std::max(file_id, successor_id), [&] {
-      return RunDeletion(owner_id, file_id, before_deletion,
-                         [&] { return ReplaceLockedFile(user, owner_id, file_id, successor_id); });
+  const auto replace_file = [&](const LibraryUser& holder) {
+    return ReplaceLockedFile(holder, owner_id, file_id, successor_id);
+  };
+  return run_exclusively(user, std::min(file_id, successor_id), [&](const LibraryUser& first) {
+    return run_exclusively(first, std::max(file_id, successor_id), [&](const LibraryUser& second) {
+      return RunDeletion(second, owner_id, file_id, before_deletion, replace_file);
     });
   });
 }
@@ -130,8 +137,7 @@ Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& ow
   SEQSPLIT_ASSIGN_OR_RETURN(const auto table, ListFiles(owner_id));
   if (!table->files.contains(file_id))
     return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
-  const auto found = table->files.find(successor_id);
-  if (found == table->files.end() || successor_id == file_id)
+  if (!table->files.contains(successor_id) || successor_id == file_id)
     return MakeMissingSuccessorError(file_id);
   SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListCurrentBlobs(*table, owner_id, file_id));
   if (files.empty()) return DeleteBlobs(user, owner_id, file_id, /*covers_earlier_clusters=*/false);
@@ -146,53 +152,45 @@ Status Library::ReplaceLockedFile(const LibraryUser& user, const std::string& ow
   if (!successor && successor.error().code == ErrorCode::kNotFound)
     return MakeMissingSuccessorError(file_id);
   SEQSPLIT_RETURN_IF_ERROR(successor);
-  // UpdateFile also returns a blob that has been replaced since `table` was read.
-  if (!successor->successor_blob_id.empty() &&
-      successor->successor_blob_id != found->second->successor_blob_id)
-    return MakeMissingSuccessorError(file_id);
   for (const FileInfo& file : unfinished_files) {
     if (std::ranges::count(files, file.blob_id, &FileInfo::blob_id) == 0 &&
         !table->IsObsolete(file))
       SEQSPLIT_RETURN_IF_ERROR(DeleteBlob(user, file));
   }
-  return ReplaceBlobs(user, files, successor->blob_id, &*successor);
+  return ReplaceBlobs(user, files, successor->blob_id, /*requires_current_successor=*/true);
 }
 
 Status Library::ReplaceBlobs(const LibraryUser& user, const std::vector<FileInfo>& files,
-                             const std::string& successor_blob_id, const FileInfo* successor) {
+                             const std::string& successor_blob_id,
+                             bool requires_current_successor) {
   const FileInfo& latest = files.back();
   const std::string& owner_id = latest.owner_id;
-  for (FileInfo file : files) {
+  RegistryChange change = BuildFileContextErasure(owner_id, latest.id);
+  if (requires_current_successor) {
+    change.absent_marker_keys = {
+        FormatBlobMarkerKey({.owner_id = owner_id, .blob_id = successor_blob_id}),
+        FormatDeferredMarkerKey(owner_id, successor_blob_id)};
+  }
+  const Status commit = writer_.ReplaceFiles(user, files, successor_blob_id, change);
+  if (!commit && commit.error().code == ErrorCode::kConflict)
+    return MakeMissingSuccessorError(latest.id);
+  SEQSPLIT_RETURN_IF_ERROR(commit);
+  removals_.AddOwner(owner_id);
+  // The marker of a deferred erasure has only a hash of the successor, whose deletion has to find
+  // this blob. Release 0.3.1 also hides the blob only if a manifest names the successor.
+  const auto name_successor = [&](FileInfo file) -> Status {
+    const auto is_deleted = [&] { return IsBlobDeleted(client_, owner_id, file.blob_id) == true; };
+    if (is_deleted()) return {};
     file.successor_blob_id = successor_blob_id;
     ++file.revision;
-    bool is_replaced = true;
-    Status status = writer_.WriteFile(user, file, [&]() -> Status {
-      if (successor == nullptr) return WriteManifest(client_, file);
-      SEQSPLIT_ASSIGN_OR_RETURN(is_replaced, WriteReplacement(client_, file, *successor));
-      return {};
-    });
-    if (status && !is_replaced) status = MakeMissingSuccessorError(file.id);
-    if (status) continue;
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
-                              IsBlobDeleted(client_, owner_id, file.blob_id));
-    if (!is_deleted) return status;
-  }
-  removals_.AddOwner(owner_id);
-  std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
-  RegistryChange change = BuildFileContextErasure(owner_id, latest.id);
-  for (const FileInfo& file : files) {
-    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_deleted,
-                              IsBlobDeleted(client_, owner_id, file.blob_id));
-    if (is_deleted) continue;
-    // Every store has the catalog, but a survivor can lack the manifest with the successor.
-    change.conversation_deletions.push_back(
-        {.principal = owner_id + std::string(kDeferredMarkerPrincipalSuffix),
-         .conversation = file.blob_id,
-         .successor_conversation = successor_blob_id});
-  }
-  const FileInfo logged{
-      .id = latest.id, .purpose = latest.purpose, .created_unix_ms = GetListTime(latest)};
-  return MarkUnconfirmed(writer_.DeleteFiles(user, owner_id, {logged}, std::move(change)));
+    const Status status =
+        writer_.WriteFile(user, file, [&] { return WriteManifest(client_, file); });
+    if (!status && !is_deleted()) return MarkUnconfirmed(status);
+    std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
+    return {};
+  };
+  for (const FileInfo& file : files) SEQSPLIT_RETURN_IF_ERROR(name_successor(file));
+  return {};
 }
 
 Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_id,

@@ -18,18 +18,11 @@ constexpr const char* kRevisionKeyPrefix = "library_log/revision/";  // An owner
 constexpr int64_t kLockLifetimeMs = 15'000;
 constexpr int64_t kCreationLockLifetimeMs = 3000;
 constexpr size_t kMaxLockCount = 256;
-constexpr std::chrono::seconds kWaitTimeout(20);
 constexpr std::chrono::milliseconds kLockPollInterval(20);
 constexpr std::chrono::milliseconds kStatusInterval(500);
 
 std::string ComputeDigest(const std::string& text) {
   return EncodeHex(ComputeSha256(text)).substr(0, 16);
-}
-
-std::unexpected<Error> MakeWaitTimeoutError() {
-  return MakeError(ErrorCode::kUnavailable,
-                   "Concurrent changes delayed this one for {} s. Repeat it.",
-                   kWaitTimeout.count());
 }
 
 }  // namespace
@@ -56,6 +49,12 @@ struct RevisionAllocator::OwnerEntry {
     return lock != locks.end() && cluster_time_ms < lock->second.expiry_cluster_time_ms;
   }
 
+  // True until the lock that was taken with `lock_revision` is released or taken over.
+  bool HasLock(const std::string& lock_key, int64_t lock_revision) const {
+    const auto lock = locks.find(lock_key);
+    return lock != locks.end() && lock->second.revision == lock_revision;
+  }
+
   // Drops the oldest lock if there are too many, unless it is held.
   void LimitLockCount(int64_t cluster_time_ms) {
     if (locks.size() <= kMaxLockCount) return;
@@ -77,18 +76,14 @@ RevisionAllocator::RevisionAllocator(ClusterClient& client, std::string node_id)
 
 Result<RevisionAllocator::OwnerEntry> RevisionAllocator::ChangeEntry(
     const std::string& owner_id, std::function<Status(OwnerEntry&)> change) {
-  const std::unique_lock lock(proposal_mutex_, kWaitTimeout);
-  if (!lock) return MakeWaitTimeoutError();
   auto build_change = [key = kRevisionKeyPrefix + owner_id, change = std::move(change)](
                           const RegistryReader& read_registry) -> Result<RegistryChange> {
     OwnerEntry entry = OwnerEntry::ParseValue(ReadExactValue(read_registry, key));
     SEQSPLIT_RETURN_IF_ERROR(change(entry));
-    return RegistryChange{
-        .writes = {{key, json(entry).dump()}}, .is_ordered = true, .awaits_leases = false};
+    return RegistryChange{.writes = {{key, json(entry).dump()}}};
   };
-  SEQSPLIT_ASSIGN_OR_RETURN(
-      const ChangeApplied applied,
-      client_.RunCall<ChangeApplied>(ChangeRegistryCall{.build_change = std::move(build_change)}));
+  SEQSPLIT_ASSIGN_OR_RETURN(const ChangeApplied applied,
+                            client_.RunOrderedChange(nullptr, std::move(build_change)));
   return OwnerEntry::ParseValue(applied.writes.at(0).value.value_or(""));
 }
 
@@ -108,7 +103,7 @@ Result<RevisionAllocator::Lock> RevisionAllocator::AcquireLock(const std::string
                                                                const Lock& request) {
   const std::string key = kRevisionKeyPrefix + owner_id;
   auto next_status_time = std::chrono::steady_clock::now() + kStatusInterval;
-  for (const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
+  for (const auto deadline = std::chrono::steady_clock::now() + kChangeWaitTimeout;
        std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kLockPollInterval)) {
     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
@@ -159,11 +154,21 @@ Result<bool> RevisionAllocator::IsNodeMissing(const std::string& node_id) {
   });
 }
 
-Status RevisionAllocator::RunExclusively(const std::string& owner_id, const std::string& lock_name,
-                                         int64_t min_revision,
-                                         const std::function<Status(int64_t)>& change) {
-  return RunWithLock(owner_id, lock_name, min_revision, {},
-                     [&](const Lock& lock) { return change(lock.revision); });
+Status RevisionAllocator::RunExclusively(const LibraryUser& user, const std::string& owner_id,
+                                         const std::string& lock_name, int64_t min_revision,
+                                         const ExclusiveChange& change) {
+  return RunWithLock(owner_id, lock_name, min_revision, {}, [&](const Lock& lock) {
+    LibraryUser holder = user;
+    holder.check_access = [check_access = user.check_access, key = kRevisionKeyPrefix + owner_id,
+                           lock_key = ComputeDigest(lock_name), revision = lock.revision](
+                              const RegistryReader& read_registry) -> Status {
+      if (check_access) SEQSPLIT_RETURN_IF_ERROR(check_access(read_registry));
+      if (OwnerEntry::ParseValue(ReadExactValue(read_registry, key)).HasLock(lock_key, revision))
+        return {};
+      return MakeError(ErrorCode::kUnavailable, "A concurrent change has taken this one's lock.");
+    };
+    return change(holder, lock.revision);
+  });
 }
 
 Status RevisionAllocator::RunCreation(
@@ -197,7 +202,7 @@ Status RevisionAllocator::WaitForLockRelease(const std::string& owner_id,
   if (!initial.locks.contains(lock_key)) return {};
   const Lock& held = initial.locks.at(lock_key);
   auto next_status_time = std::chrono::steady_clock::now() + kStatusInterval;
-  for (const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
+  for (const auto deadline = std::chrono::steady_clock::now() + kChangeWaitTimeout;
        std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kLockPollInterval)) {
     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
@@ -245,11 +250,10 @@ Status RevisionAllocator::RunWithLock(const std::string& owner_id, const std::st
                             AcquireLock(owner_id, lock_key, min_revision, request));
   const Status status = change(held);
   const Result<OwnerEntry> release = ChangeEntry(owner_id, [=](OwnerEntry& entry) -> Status {
-    const auto lock = entry.locks.find(lock_key);
-    if (lock == entry.locks.end() || lock->second.revision != held.revision)
+    if (!entry.HasLock(lock_key, held.revision))
       return MakeError(ErrorCode::kConflict, "The lock has expired.");
-    lock->second.expiry_cluster_time_ms = 0;
-    if (status || held.file_id.empty()) entry.locks.erase(lock);
+    entry.locks[lock_key].expiry_cluster_time_ms = 0;
+    if (status || held.file_id.empty()) entry.locks.erase(lock_key);
     return {};
   });
   SEQSPLIT_RETURN_IF_ERROR(status);

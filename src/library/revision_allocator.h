@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/timed_mutex.h"
 #include "library/cluster_client.h"
+#include "library/library_reader.h"
 
 namespace seqsplit {
 
@@ -14,10 +14,16 @@ class RevisionAllocator {
   // Returns a revision of at least `min_revision` that exceeds all earlier ones of the owner.
   Result<int64_t> AllocateRevision(const std::string& owner_id, int64_t min_revision);
 
-  // Calls `change` with a new revision, while no node runs another change with `lock_name`. The
-  // lock of a node that is unreachable expires. If it was taken over, this fails with kUnavailable.
-  Status RunExclusively(const std::string& owner_id, const std::string& lock_name,
-                        int64_t min_revision, const std::function<Status(int64_t)>& change);
+  // Gets a new revision, and the user with an access check that also requires the lock.
+  using ExclusiveChange = std::function<Status(const LibraryUser& holder, int64_t revision)>;
+
+  // Calls `change` with the lock `lock_name`. The lock expires, and that of an unreachable node is
+  // taken over, after which this fails with kUnavailable. A paused `change` continues meanwhile, so
+  // it must commit either by an ordered change of `holder`, which then fails, or by a manifest with
+  // `revision`, which that of every later holder outranks.
+  Status RunExclusively(const LibraryUser& user, const std::string& owner_id,
+                        const std::string& lock_name, int64_t min_revision,
+                        const ExclusiveChange& change);
 
   // The same for a change that creates a file, and can complete after it has failed or lost its
   // lock. `change` gets `file_id`, or else that of an attempt with the same `lock_name` and
@@ -58,7 +64,6 @@ class RevisionAllocator {
   ClusterClient& client_;
   const std::string node_id_;
   const uint64_t process_id_;
-  TimedMutex proposal_mutex_;  // Concurrent proposals of one node would preempt each other.
 };
 
 }  // namespace seqsplit

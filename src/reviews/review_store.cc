@@ -199,7 +199,7 @@ Result<StoredDefinition> ReviewStore::WriteDefinition(
     std::string_view purpose, const std::string& id, std::optional<int64_t> expected_revision,
     const DefinitionBuilder& build_definition) const {
   StoredDefinition next;
-  const auto write_file = [&](int64_t revision) -> Status {
+  const auto write_file = [&](const LibraryUser& holder, int64_t revision) -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> replaced_files, ListFiles(purpose, id));
     const Result<StoredDefinition> current = ReadDefinition(purpose, id);
     if (!current && current.error().code != ErrorCode::kNotFound &&
@@ -228,23 +228,23 @@ Result<StoredDefinition> ReviewStore::WriteDefinition(
                                                  : replaced_files.front().incarnation_id;
     file.attributes_json = json{{"name", next.content.at("name")}, {"revision", revision}}.dump();
     next.revision = GetPublicRevision(file);
-    SEQSPLIT_RETURN_IF_ERROR(library_.StoreInternalFile(user_, file, next.content.dump()));
+    SEQSPLIT_RETURN_IF_ERROR(library_.StoreInternalFile(holder, file, next.content.dump()));
     return {};
   };
   SEQSPLIT_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, ListFiles(purpose, id));
   SEQSPLIT_RETURN_IF_ERROR(library_.GetRevisionAllocator().RunExclusively(
-      owner_id_, id, files.empty() ? 0 : GetRevision(files.front()) + 1, write_file));
+      user_, owner_id_, id, files.empty() ? 0 : GetRevision(files.front()) + 1, write_file));
   return next;
 }
 
 Status ReviewStore::DeleteDefinition(std::string_view purpose, const std::string& id) const {
-  const auto delete_files = [&](int64_t /*revision*/) -> Status {
+  const auto delete_files = [&](const LibraryUser& holder, int64_t /*revision*/) -> Status {
     SEQSPLIT_ASSIGN_OR_RETURN(std::vector<FileInfo> files, ListFiles(purpose, id));
     if (purpose == kReviewPurpose) {
       SEQSPLIT_ASSIGN_OR_RETURN(const auto result_files, ListFiles(kReviewResultsPurpose, id));
       files.insert(files.end(), result_files.begin(), result_files.end());
     }
-    if (!files.empty()) return library_.DeleteObjects(user_, owner_id_, files);
+    if (!files.empty()) return library_.DeleteObjects(holder, owner_id_, files);
     const std::string key_prefix = FormatObjectDeletionPrefix(
         {.owner_id = owner_id_, .name = id, .purpose = std::string(purpose)});
     // This change confirms the deletion of an earlier attempt.
@@ -254,7 +254,7 @@ Status ReviewStore::DeleteDefinition(std::string_view purpose, const std::string
           return RegistryChange();
         });
   };
-  return library_.GetRevisionAllocator().RunExclusively(owner_id_, id, 0, delete_files);
+  return library_.GetRevisionAllocator().RunExclusively(user_, owner_id_, id, 0, delete_files);
 }
 
 std::string FormatRestoredStepTag(const std::string& step_tag, int64_t restore_version) {
@@ -426,7 +426,8 @@ Result<int64_t> ReviewStore::CountRemovedVerdicts(const Review& previous,
 Status ReviewStore::RunCellRemoval(const std::string& review_id,
                                    const std::function<Status()>& edit) const {
   return library_.GetRevisionAllocator().RunExclusively(
-      owner_id_, FormatCellRemovalLockName(review_id), 0, [&](int64_t) { return edit(); });
+      user_, owner_id_, FormatCellRemovalLockName(review_id), 0,
+      [&](const LibraryUser&, int64_t) { return edit(); });
 }
 
 // A removal that takes the lock after WaitForLockRelease has started reads the verdict. An earlier

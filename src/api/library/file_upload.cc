@@ -331,11 +331,13 @@ ApiResult<FileInfo> StoreConversionExclusively(const RequestContext& context, Li
   if (!file) return std::unexpected(status.error());
   if (status || !*file) return *std::move(file);
   // The lock was taken over, so the file can have the blob of a repeat, with other attributes.
-  SEQSPLIT_RETURN_IF_ERROR(locks.RunExclusively(uploaded.owner_id, lock_name, 0, [&](int64_t) {
-    const auto updated = AddOmittedAttributes(GetLibraryUser(context), library, upload, **file);
+  const auto add_attributes = [&](const LibraryUser& holder, int64_t /*revision*/) {
+    const auto updated = AddOmittedAttributes(holder, library, upload, **file);
     if (updated || updated.error().code != ErrorCode::kNotFound) file = updated;
     return Status();
-  }));
+  };
+  SEQSPLIT_RETURN_IF_ERROR(locks.RunExclusively(GetLibraryUser(context), uploaded.owner_id,
+                                                lock_name, 0, add_attributes));
   return *std::move(file);
 }
 

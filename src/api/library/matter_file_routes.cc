@@ -188,16 +188,17 @@ RouteResult CreateBatch(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<FileInfo> files,
                                co_await AttachFiles(context, context.child_id));
   co_return co_await RunLibraryWrite(context, [&](Library& library) -> ApiResult<HttpResponse> {
-    const auto store_batch = [&](int64_t /*revision*/) -> Status {
+    const auto store_batch = [&](int64_t /*revision*/, const std::string& new_id) -> Status {
       // A repeat can have stored the batch meanwhile.
       const std::string id = key.key_digits.empty() ? "" : find_stored_id(library).value_or("");
-      if (!id.empty()) context.child_id = id;
+      context.child_id = id.empty() ? new_id : id;
       return StoreBatch(library, GetLibraryUser(context), context.id, context.child_id, files);
     };
-    SEQSPLIT_RETURN_IF_ERROR(key.key_digits.empty()
-                                 ? store_batch(0)
-                                 : library.GetRevisionAllocator().RunExclusively(
-                                       context.id, key.key_digits, 0, store_batch));
+    SEQSPLIT_RETURN_IF_ERROR(
+        key.key_digits.empty()
+            ? store_batch(0, context.child_id)
+            : library.GetRevisionAllocator().RunCreation(
+                  context.id, key.key_digits, key.parameter_digits, context.child_id, store_batch));
     return RetrieveBatch(context, library);
   });
 }

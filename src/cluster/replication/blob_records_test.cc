@@ -152,5 +152,31 @@ TEST(BlobRecordsTest, FileHasNoCatalogEntryAndItsDeletionHasOne) {
   EXPECT_EQ(count_entries(), initial_count + 1);
 }
 
+TEST(BlobRecordsTest, OnlyOneOfTwoOppositeReplacementsCommits) {
+  TestCluster cluster(3);
+  const std::string first_id = StorePart(cluster, "vs_1", "first");
+  const std::string second_id = StorePart(cluster, "vs_1", "second");
+  const auto replace_blob = [&](int node_index, const char* blob_id, const char* successor_id) {
+    const RegistryChange change{
+        .is_ordered = true,
+        .conversation_deletions = {{.principal = "vs_1/files",
+                                    .conversation = blob_id,
+                                    .successor_conversation = successor_id}},
+        .absent_marker_keys = {
+            FormatConversationKey("vs_1/files", HashConversation(successor_id))}};
+    const auto build_change = [change](const RegistryReader&) { return change; };
+    return GetErrorCode(cluster.Call(node_index, ChangeRegistryCall{.build_change = build_change}));
+  };
+  cluster.Crash(2);
+  EXPECT_EQ(replace_blob(0, "first", "second"), std::nullopt);
+  cluster.Crash(0);
+  cluster.Start(2);
+  EXPECT_EQ(replace_blob(2, "second", "first"), ErrorCode::kConflict);
+  cluster.Start(0);
+  cluster.RunFor(10s);
+  EXPECT_THAT(cluster.ListHolders(first_id), IsEmpty());
+  EXPECT_THAT(cluster.ListHolders(second_id), SizeIs(3));
+}
+
 }  // namespace
 }  // namespace seqsplit

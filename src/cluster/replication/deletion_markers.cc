@@ -14,6 +14,7 @@ constexpr std::string_view kConversationKeyPrefix = "conversation/";
 constexpr std::string_view kGenerationKeyPrefix = "generation/";
 constexpr std::string_view kSuccessorPrefix = " successor/";
 constexpr std::string_view kNoSuccessorSuffix = " no_successor";
+constexpr std::string_view kCopyPrefix = " copy/";
 constexpr size_t kHashDigitCount = 16;
 
 uint64_t HashText(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
@@ -119,6 +120,18 @@ void AppendNoSuccessorFlag(wire::CatalogEntry& marker) {
 
 bool HasNoSuccessorFlag(const wire::CatalogEntry& marker) {
   return marker.value().ends_with(kNoSuccessorSuffix);
+}
+
+void AppendCopyKey(const std::string& copy_key, wire::CatalogEntry& marker) {
+  marker.mutable_value()->append(kCopyPrefix).append(copy_key);
+}
+
+std::string ParseCopyKey(const wire::CatalogEntry& entry) {
+  if (entry.kind() != wire::CatalogEntry::DELETION || !HasNoSuccessorFlag(entry)) return "";
+  std::string_view value = entry.value();
+  value.remove_suffix(kNoSuccessorSuffix.size());
+  const size_t offset = value.find(kCopyPrefix);
+  return std::string(offset == std::string::npos ? "" : value.substr(offset + kCopyPrefix.size()));
 }
 
 std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry) {

@@ -91,6 +91,15 @@ std::optional<std::string> ParseSuccessorKey(const wire::CatalogEntry& entry);
 void AppendNoSuccessorFlag(wire::CatalogEntry& marker);
 bool HasNoSuccessorFlag(const wire::CatalogEntry& marker);
 
+// A move is a copy and a deletion. So since release 0.4.0, the marker of a deleted blob has the
+// marker key of the blob to which its file can have moved, or one of these two values.
+inline constexpr const char* kNoCopyKey = "none";
+inline constexpr const char* kUnknownCopyKey = "unknown";
+// It must precede AppendNoSuccessorFlag.
+void AppendCopyKey(const std::string& copy_key, wire::CatalogEntry& marker);
+// Returns an empty string if `entry` has none.
+std::string ParseCopyKey(const wire::CatalogEntry& entry);
+
 // Returns the value of a generation's volatile flag: the first two numbers of a MarkerOrigin, and
 // the versions of the markers for volatile generations that precede the flag.
 std::string FormatVolatileFlag(const EntryFinder& find_entry, const std::string& principal,

@@ -27,6 +27,12 @@ CallFailed MakeFailure(Error error) {
 Result<PreparedChange> PrepareRegistryChange(const ReplicationContext& context,
                                              const RegistryChange& change) {
   const Catalog& catalog = context.catalog;
+  for (const std::string& key : change.absent_marker_keys) {
+    // A marker with a version limit is from another cluster, and can leave this one's records.
+    const wire::CatalogEntry* marker = catalog.Find(wire::CatalogEntry::DELETION, key);
+    if (marker != nullptr && !marker->has_setting_version_limit())
+      return MakeError(ErrorCode::kConflict, "The catalog has the deletion marker {}.", key);
+  }
   PreparedChange prepared{.is_ordered = change.is_ordered,
                           .accepts_record_loss = change.accepts_record_loss,
                           .awaits_leases = change.awaits_leases};

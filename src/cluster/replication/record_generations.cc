@@ -182,6 +182,7 @@ Catalog::Entries BuildConversationMarkers(const ReplicationContext& context,
     if (!call.successor_conversation.empty()) {
       AppendSuccessor(HashConversation(call.successor_conversation), markers[0]);
     } else if (IsBlobPrincipal(call.principal)) {
+      if (!call.copy_key.empty()) AppendCopyKey(call.copy_key, markers[0]);
       AppendNoSuccessorFlag(markers[0]);
     }
     return markers;

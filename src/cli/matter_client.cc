@@ -192,11 +192,12 @@ Result<json> MatterClient::SetSource(const std::string& file_id, const json& sou
 
 Result<bool> MatterClient::RemoveSource(const std::string& file_id, const std::string& source_id,
                                         bool is_last, const std::string& replacement_id,
-                                        bool retries_conflict) {
+                                        bool can_be_renamed, bool retries_conflict) {
   constexpr int kMaxAttemptCount = 4;
   const std::string deletion_path =
-      fmt::format("{}/{}?sync_source={}&replaced_by={}", files_path_, file_id,
-                  EscapePathSegment(source_id), replacement_id == file_id ? "" : replacement_id);
+      fmt::format("{}/{}?sync_source={}&replaced_by={}&can_be_renamed={}", files_path_, file_id,
+                  EscapePathSegment(source_id), replacement_id == file_id ? "" : replacement_id,
+                  can_be_renamed);
   // Each of the two requests gets a conflict if the other one applies.
   for (int attempt = 1;; ++attempt, is_last = !is_last) {
     const Result<json> reply = is_last ? SendWithRetries(deletion_path, {.method = "DELETE"})

@@ -37,7 +37,8 @@ class MatterClient {
   // is gone. `replacement_id` can be empty. Fails with kConflict if that file is gone, or
   // if `is_last` is wrong and `retries_conflict` is false.
   Result<bool> RemoveSource(const std::string& file_id, const std::string& source_id, bool is_last,
-                            const std::string& replacement_id, bool retries_conflict);
+                            const std::string& replacement_id, bool can_be_renamed,
+                            bool retries_conflict);
 
  private:
   using Clock = std::chrono::steady_clock;

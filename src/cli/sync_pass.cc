@@ -313,9 +313,9 @@ Status DirectorySync::RemoveFile(const PlannedRemoval& removal) {
   const StoredFile& file = *removal.file;
   const bool is_last = file.source_count == 1;
   // A duplicate that has got a second source can be the copy that the other sync keeps.
-  const Result<bool> is_deleted =
-      client_.RemoveSource(file.id, file.source->id, is_last, removal.replacement_id,
-                           /*retries_conflict=*/!removal.is_duplicate || !is_last);
+  const Result<bool> is_deleted = client_.RemoveSource(
+      file.id, file.source->id, is_last, removal.replacement_id, removal.can_be_renamed,
+      /*retries_conflict=*/!removal.is_duplicate || !is_last);
   const std::scoped_lock lock(mutex_);
   if (!is_deleted) {
     if (is_deleted.error().code != ErrorCode::kConflict) return std::unexpected(is_deleted.error());

@@ -43,6 +43,7 @@ class SyncPlanner {
       if (source_id.empty()) source_id = file.source->source_id;
     }
     DeriveDirectoryIds(new_source_id);
+    FindEditedMoves();
     for (const auto& [path, local_file] : local_.files) {
       if (local_file.sha256.empty()) {
         unread_byte_counts_.insert(local_file.byte_count);
@@ -204,6 +205,32 @@ class SyncPlanner {
     }
   }
 
+  // A file that is both renamed and edited looks like a deleted one and a new one. The upload
+  // states a vanished path, so that the plans after it, also those of a later run, still see the
+  // pair.
+  void FindEditedMoves() {
+    std::set<std::string> stored_paths;
+    std::set<std::string> vanished_paths;
+    for (const StoredFile& file : files_) {
+      stored_paths.insert(file.path);
+      if (GetOrigin(file) == Origin::kSame && !moved_files_.contains(&file) &&
+          !local_.files.contains(file.path))
+        vanished_paths.insert(last_vanished_path_ = file.path);
+    }
+    for (const auto& [path, local_file] : local_.files) {
+      if (!stored_paths.contains(path) && !predecessors_.contains(path)) new_paths_.insert(path);
+    }
+    can_have_edited_move_ =
+        !new_paths_.empty() || std::ranges::any_of(files_, [&](const auto& file) {
+          return IsOwn(file) && vanished_paths.contains(file.source->previous_path);
+        });
+  }
+
+  std::string GetPreviousPath(const std::string& path) const {
+    if (const StoredFile* predecessor = FindFile(predecessors_, path)) return predecessor->path;
+    return new_paths_.contains(path) ? last_vanished_path_ : "";
+  }
+
   // Returns `source` with the location of the local file at `path`.
   SyncSource LocateSource(SyncSource source, const std::string& path) const {
     const Volume& volume = GetVolume(path);
@@ -237,7 +264,7 @@ class SyncPlanner {
     }
     const bool is_own = current != nullptr && IsOwn(*current);
     const SyncSource new_source{.id = source_id + GetVolume(path).id,
-                                .previous_path = predecessor != nullptr ? predecessor->path : "",
+                                .previous_path = GetPreviousPath(path),
                                 .source_id = source_id};
     const StoredFile* own = is_own ? current : FindFile(redundant_files_, path);
     PlannedWrite write{LocateSource(own != nullptr ? *own->source : new_source, path)};
@@ -290,8 +317,8 @@ class SyncPlanner {
       return;
     }
     const StoredFile* replacement = current != nullptr ? current : successor;
-    plan_.removals.push_back(
-        {&file, replacement != nullptr ? replacement->id : "", IsUnchanged(file)});
+    plan_.removals.push_back({&file, replacement != nullptr ? replacement->id : "",
+                              IsUnchanged(file), can_have_edited_move_});
   }
 
   // True if `successor` has the bytes of `file`, in an encoding that this sync has not selected.
@@ -364,6 +391,9 @@ class SyncPlanner {
   std::set<uintmax_t> unread_byte_counts_;
   // Those with a current file at any depth, each with the path of that file's anchor.
   std::set<std::pair<std::string, std::string>> occupied_directories_;
+  std::set<std::string> new_paths_;  // Of local files that neither are stored nor have moved.
+  std::string last_vanished_path_;   // In the order of the removals.
+  bool can_have_edited_move_ = false;
   SyncPlan plan_;
 };
 

@@ -16,7 +16,7 @@ struct SyncSource {
   std::string id;  // Unique among the person's sources of one file.
   std::string directory;
   std::string path;           // Relative to `directory`.
-  std::string previous_path;  // From which the file has moved.
+  std::string previous_path;  // From which the file has moved, or can have if it was edited.
   // Shared by a directory's files until none of them is left.
   std::string source_id;
   // As in Volume. A source from release 0.3.0 has only `mount_point`, and as its `volume_id` the
@@ -73,7 +73,8 @@ struct PlannedWrite {
 struct PlannedRemoval {
   const StoredFile* file = nullptr;
   std::string replacement_id;
-  bool is_duplicate = false;  // The replacement has the same path and bytes.
+  bool is_duplicate = false;    // The replacement has the same path and bytes.
+  bool can_be_renamed = false;  // A file at a new path can be this one, edited.
 };
 
 enum class KeepReason : uint8_t {

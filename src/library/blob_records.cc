@@ -54,14 +54,16 @@ json BuildApiMetadata(const FileInfo& file) {
 }
 
 // `part` is empty for a manifest.
-SharedHeader BuildHeader(const FileInfo& file, const json& api_metadata, std::string_view part) {
+SharedHeader BuildHeader(const FileInfo& file, const json& api_metadata, std::string_view part,
+                         std::string seed) {
   const auto header = std::make_shared<wire::ResponseHeader>();
   header->set_principal(GetBlobPrincipal(file.owner_id));
   header->set_created_unix_ms(file.created_unix_ms);
   header->set_api_metadata(api_metadata.dump());
   header->set_blob_part(std::string(part));
   do {
-    header->set_nonce(GenerateRandomBytes(8));
+    seed = ComputeSha256(seed).substr(0, 8);
+    header->set_nonce(seed);
     header->set_response_id(ComputeResponseId(*header));
   } while ((header->response_id() < kFirstPartId) != part.empty());
   return header;
@@ -95,6 +97,10 @@ void InheritOmittedFields(std::vector<FileInfo>& manifests) {
 
 }  // namespace
 
+SharedHeader BuildPartHeader(const FileInfo& file, std::string_view part, std::string seed) {
+  return BuildHeader(file, BuildApiMetadata(file), part, std::move(seed));
+}
+
 Result<std::vector<std::string>> WriteBlobParts(ClusterClient& client, const FileInfo& file,
                                                 std::string_view content) {
   std::vector<std::string> part_ids;
@@ -107,7 +113,7 @@ Result<std::vector<std::string>> WriteBlobParts(ClusterClient& client, const Fil
     }
     const std::string_view part = content.substr(0, kBlobPartBytes);
     content.remove_prefix(part.size());
-    const SharedHeader header = BuildHeader(file, BuildApiMetadata(file), part);
+    const SharedHeader header = BuildPartHeader(file, part, GenerateRandomBytes(8));
     part_ids.push_back(header->response_id());
     pending_writes.push_back(client.StartCall(StoreBlobCall{header}));
   }
@@ -130,13 +136,17 @@ Result<std::string> ReadBlobParts(ClusterClient& client, const FileInfo& file,
   return content;
 }
 
-Status WriteManifest(ClusterClient& client, FileInfo& file) {
+SharedHeader BuildManifestHeader(const FileInfo& file, std::string seed) {
   json api_metadata = BuildApiMetadata(file);
   api_metadata["metadata"]["file"] = EncodeManifest(file);
   // Every store indexes its records by these two keys; see ParseListedMetadata.
   api_metadata["prompt_time"]["prompt_key"] = kManifestListKey;
   api_metadata["earlier_turns"]["first_message_key"] = file.id;
-  const SharedHeader header = BuildHeader(file, api_metadata, "");
+  return BuildHeader(file, api_metadata, "", std::move(seed));
+}
+
+Status WriteManifest(ClusterClient& client, FileInfo& file) {
+  const SharedHeader header = BuildManifestHeader(file, GenerateRandomBytes(8));
   SEQSPLIT_RETURN_IF_ERROR(WaitForRecordWrite(client, client.StartCall(StoreBlobCall{header})));
   file.manifest_id = header->response_id();
   return {};

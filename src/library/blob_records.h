@@ -23,6 +23,10 @@ Result<std::string> ReadBlobParts(ClusterClient& client, const FileInfo& file,
 // Sets `file.manifest_id`.
 Status WriteManifest(ClusterClient& client, FileInfo& file);
 
+// Both return the same header for the same `file` and `seed`.
+SharedHeader BuildPartHeader(const FileInfo& file, std::string_view part, std::string seed);
+SharedHeader BuildManifestHeader(const FileInfo& file, std::string seed);
+
 // Returns nothing unless `api_metadata` is that of a manifest. The fields that ListManifests
 // derives from the record are not set.
 std::optional<FileInfo> ParseManifest(const std::string& api_metadata);

@@ -86,9 +86,9 @@ std::string FormatKeptObjectWarning(const FileInfo& file) {
 
 std::string FormatErasedFileWarning(const FileInfo& file) {
   return fmt::format(
-      "Warning: the file {:?} ({}) of {} was deleted after the backup. If it was moved, the inputs "
-      "can "
-      "lack its new copy, and only a restore of the archive alone has the file.",
+      "Warning: the file {:?} ({}) of {} was deleted after the backup, under release 0.3.1 or "
+      "earlier. If it was moved, the inputs can lack its new copy, and only a restore of the "
+      "archive alone has the file.",
       file.name, file.id, file.owner_id);
 }
 

@@ -31,8 +31,8 @@ std::vector<const FileInfo*> SelectLastSyncedVersions(std::span<const FileInfo* 
 // Returns the warning for a last version that outlasts its marker, or an empty string for results.
 std::string FormatKeptObjectWarning(const FileInfo& file);
 
-// A move is a copy and a deletion, and a survivor can have only the deletion. Returns the warning
-// for a file that its marker erases.
+// Up to release 0.3.1, the marker of a moved file looks like that of a deleted one; see
+// moved_files.h. Returns the warning for a file that such a marker erases.
 std::string FormatErasedFileWarning(const FileInfo& file);
 
 }  // namespace seqsplit

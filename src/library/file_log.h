@@ -24,6 +24,7 @@ struct FileLogLine {
   std::string blob_id = kAnyLoggedId;
   bool is_deletion = false;
   std::string successor_blob_id;  // Of a replaced blob, for its marker. It is not logged.
+  std::string copy_key;           // Likewise, of a deleted blob.
 };
 
 // The change ID of a file's deletion ends with its GetListTime, because a line of release 0.3.0 has

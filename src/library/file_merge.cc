@@ -6,6 +6,7 @@
 #include "cluster/merge/merge_rules.h"
 #include "library/backup_hold.h"
 #include "library/edit_markers.h"
+#include "library/moved_files.h"
 #include "library/replacement_cycles.h"
 
 namespace seqsplit {
@@ -31,6 +32,75 @@ std::optional<std::pair<std::string, int64_t>> ParseOwnerErasure(const wire::Cat
   const auto conversation = ParseConversationKey(entry.key());
   if (!conversation || conversation->second != kAllRecordsHash) return std::nullopt;
   return std::pair(conversation->first, GetSettingVersionLimit(entry));
+}
+
+// Knows which copies the cluster has, or has deleted, or has a substitute for.
+class KnownCopies {
+ public:
+  explicit KnownCopies(Library& library) : library_(library) {}
+
+  Result<bool> Contains(const BlobTag& copy) {
+    const auto [owner, is_new] = blob_ids_.try_emplace(copy.owner_id);
+    if (is_new) {
+      SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library_.ListFiles(copy.owner_id));
+      for (const auto& [id, file] : table->files) owner->second.insert(file->blob_id);
+      for (const auto& [id, obsolete] : table->obsolete_files)
+        owner->second.insert(obsolete.file->blob_id);
+    }
+    for (const std::string& blob_id : {copy.blob_id, DeriveSubstituteBlobId(copy)}) {
+      if (owner->second.contains(blob_id)) return true;
+      const Result<bool> is_deleted = IsBlobDeleted(library_.GetClient(), copy.owner_id, blob_id);
+      if (is_deleted != false) return is_deleted;
+    }
+    return false;
+  }
+
+  void Add(const BlobTag& copy) { blob_ids_[copy.owner_id].insert(copy.blob_id); }
+
+ private:
+  Library& library_;
+  std::map<std::string, std::set<std::string>> blob_ids_;  // By owner.
+};
+
+// Returns the cluster's ordinary files that have one of `marker_keys`.
+Result<std::vector<FileInfo>> FindFilesByMarkerKey(Library& library,
+                                                   const std::set<std::string>& marker_keys) {
+  std::set<std::string> owner_ids;
+  for (const std::string& key : marker_keys) {
+    if (const auto conversation = ParseConversationKey(key))
+      owner_ids.insert(GetPrincipalOwner(conversation->first));
+  }
+  std::vector<FileInfo> files;
+  for (const std::string& owner_id : owner_ids) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto table, library.ListFiles(owner_id));
+    for (const auto& [id, file] : table->files) {
+      if (marker_keys.contains(FormatBlobMarkerKey(*file))) files.push_back(*file);
+    }
+  }
+  return files;
+}
+
+Status StoreSubstitutes(Library& library, const wire::MergeBatch& batch, KnownCopies& known_copies,
+                        std::vector<std::string>& warnings) {
+  std::set<std::string> marker_keys;
+  for (const auto& [marker_key, copy_key] : batch.lost_copy_keys()) marker_keys.insert(marker_key);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto files, FindFilesByMarkerKey(library, marker_keys));
+  for (const FileInfo& file : files) {
+    const auto copy = ParseBlobTag(batch.lost_copy_keys().at(FormatBlobMarkerKey(file)));
+    if (!copy || !IsMatterPrincipal(copy->owner_id))
+      return MakeError(ErrorCode::kInvalidArgument, "The copy key of {} is invalid.", file.id);
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_known, known_copies.Contains(*copy));
+    if (is_known) continue;
+    const Status status = library.StoreSubstitute(file, BuildSubstitute(file, *copy));
+    // A file that is deleted meanwhile, or damaged, must not stop the merge.
+    if (!status && (status.error().code == ErrorCode::kNotFound ||
+                    status.error().code == ErrorCode::kDataCorrupt))
+      continue;
+    SEQSPLIT_RETURN_IF_ERROR(status);
+    known_copies.Add(*copy);
+    warnings.push_back(FormatSubstituteWarning(file, *copy));
+  }
+  return {};
 }
 
 }  // namespace
@@ -156,6 +226,24 @@ Status DeleteBlobsOfErasedMatters(Library& library, const wire::MergeBatch& batc
   return {};
 }
 
+Result<std::vector<std::string>> MergeMoves(Library& library, wire::MergeBatch& batch) {
+  std::vector<std::string> warnings;
+  KnownCopies known_copies(library);
+  SEQSPLIT_RETURN_IF_ERROR(StoreSubstitutes(library, batch, known_copies, warnings));
+  Status status;
+  const auto has_copy = [&](const std::string& copy_key) {
+    const std::optional<BlobTag> copy = ParseBlobTag(copy_key);
+    const Result<bool> is_known = copy && status ? known_copies.Contains(*copy) : false;
+    if (!is_known) status = std::unexpected(is_known.error());
+    return is_known == true;
+  };
+  const std::set<std::string> kept_keys = RemoveIncompleteMoves(has_copy, batch);
+  SEQSPLIT_RETURN_IF_ERROR(status);
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto kept_files, FindFilesByMarkerKey(library, kept_keys));
+  std::ranges::transform(kept_files, std::back_inserter(warnings), FormatIncompleteMoveWarning);
+  return warnings;
+}
+
 Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(
     Library& library, const wire::MergeBatch& batch,
     std::vector<std::string>& erased_file_warnings) {
@@ -164,6 +252,7 @@ Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(
   std::set<std::string> keys;
   std::set<std::string> unflagged_keys;
   for (const wire::CatalogEntry& entry : batch.entries()) {
+    if (IsMoveMarker(entry)) continue;
     keys.insert(entry.key());
     if (!HasNoSuccessorFlag(entry)) unflagged_keys.insert(entry.key());
   }

@@ -23,6 +23,10 @@ Status DeferReplacements(Library& library, wire::MergeBatch& batch);
 // that a later cluster has added. This deletes such blobs.
 Status DeleteBlobsOfErasedMatters(Library& library, const wire::MergeBatch& batch);
 
+// Stores substitutes for the batch's `lost_copy_keys`, and applies RemoveIncompleteMoves to the
+// copies that the cluster neither has nor has deleted. Returns the warnings.
+Result<std::vector<std::string>> MergeMoves(Library& library, wire::MergeBatch& batch);
+
 // Returns the last versions that the batch's ambiguous markers would erase; see edit_markers.h.
 // `erased_file_warnings` receives a warning for each other ordinary file that they erase.
 Result<std::vector<FileInfo>> ListAmbiguouslyDeletedFiles(

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "cluster/replication/deletion_markers.h"
 #include "library/backup_hold.h"
 #include "library/matter_registry.h"
 
@@ -49,7 +50,8 @@ RegistryChange BuildAnnouncement(const RegistryReader& read_registry, const std:
     if (!line.is_deletion) continue;
     change.conversation_deletions.push_back({.principal = GetBlobPrincipal(line.owner_id),
                                              .conversation = line.blob_id,
-                                             .successor_conversation = line.successor_blob_id});
+                                             .successor_conversation = line.successor_blob_id,
+                                             .copy_key = line.copy_key});
   }
   return change;
 }
@@ -129,10 +131,17 @@ Status FileWriter::CommitRemoval(const LibraryUser& user, const std::string& own
 }
 
 Status FileWriter::DeleteFiles(const LibraryUser& user, const std::string& owner_id,
-                               const std::vector<FileInfo>& files, RegistryChange change) {
+                               const std::vector<FileInfo>& files,
+                               const std::map<std::string, std::string>& copy_keys,
+                               RegistryChange change) {
+  std::vector<FileLogLine> lines = BuildDeletionLines(owner_id, files);
+  for (FileLogLine& line : lines) {
+    const auto found = copy_keys.find(line.blob_id);
+    line.copy_key = found != copy_keys.end() ? found->second : kNoCopyKey;
+  }
   return CommitRemoval(
       user, owner_id,
-      [lines = BuildDeletionLines(owner_id, files), change = std::move(change),
+      [lines = std::move(lines), change = std::move(change),
        log_name = node_id_ + kOrderedLogKeySuffix](const RegistryReader& read_registry) {
         return BuildAnnouncement(read_registry, log_name, lines, change);
       });

@@ -24,8 +24,10 @@ class FileWriter {
                    const std::function<Status()>& write_records);
 
   // Erases the blobs of `files` for `user`, in one ordered change with the contents of `change`.
+  // `copy_keys` has the DeleteCall::copy_key of each blob that can have moved, by its ID.
   Status DeleteFiles(const LibraryUser& user, const std::string& owner_id,
-                     const std::vector<FileInfo>& files, RegistryChange change);
+                     const std::vector<FileInfo>& files,
+                     const std::map<std::string, std::string>& copy_keys, RegistryChange change);
 
   // The same with markers that name `successor_blob_id`. While EraseObsoleteFiles would keep the
   // blobs, it writes deferred markers, which only hide them.

@@ -193,6 +193,16 @@ Result<FileInfo> Library::StoreCopy(const LibraryUser& user, const FileInfo& sou
   return WriteBlob(user, std::move(copy), bytes, text, &source);
 }
 
+Status Library::StoreSubstitute(const FileInfo& source, FileInfo substitute) {
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string bytes, ReadBytes(source));
+  SEQSPLIT_ASSIGN_OR_RETURN(const std::string text, ReadParts(source, source.text_part_ids));
+  // An interrupted write that is logged would erase the blob, whose ID the next attempt needs.
+  SEQSPLIT_ASSIGN_OR_RETURN(substitute.byte_part_ids, WriteBlobParts(client_, substitute, bytes));
+  SEQSPLIT_ASSIGN_OR_RETURN(substitute.text_part_ids, WriteBlobParts(client_, substitute, text));
+  SEQSPLIT_RETURN_IF_ERROR(WriteManifest(client_, substitute));
+  return writer_.WriteFile({.person_id = substitute.owner_id}, substitute, [] { return Status(); });
+}
+
 Result<FileInfo> Library::StoreInternalFile(const LibraryUser& user, FileInfo file,
                                             std::string_view bytes) {
   SEQSPLIT_ASSIGN_OR_RETURN(file, WriteBlob(user, std::move(file), bytes, {}));

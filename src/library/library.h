@@ -98,8 +98,18 @@ class Library final : public LibraryReader {
   using DeletionHook = std::function<Status(const FileInfo&)>;
 
   // Erases one owner's copy, and the contexts that were cached from it. Fails with kNotFound.
+  // `can_be_renamed` states that a file with other bytes can be its next version; see
+  // moved_files.h.
   Status DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                    const std::string& file_id, const DeletionHook& before_deletion = {});
+                    const std::string& file_id, const DeletionHook& before_deletion = {},
+                    bool can_be_renamed = false);
+
+  // Deletes the files of a matter that have a later copy elsewhere, so that their markers name it.
+  // It must precede the matter's erasure, which can be the end of their move.
+  Status DeleteMovedFiles(const LibraryUser& user, const std::string& matter_id);
+
+  // Stores the result of BuildSubstitute for `source`; see moved_files.h.
+  Status StoreSubstitute(const FileInfo& source, FileInfo substitute);
 
   // As DeleteFile, but a backup, restore or merge keeps `file_id` unless it has the owner's file
   // `successor_id`. Fails with kConflict if the owner lacks that.
@@ -138,7 +148,11 @@ class Library final : public LibraryReader {
                              const FileText& text, const FileInfo* source = nullptr,
                              const std::function<Status()>& check_id = {});
   Status DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
-                     const std::string& file_id, bool covers_earlier_clusters);
+                     const std::string& file_id, bool covers_earlier_clusters,
+                     bool can_be_renamed = false);
+  // Applies FindNewestCopies to all matters, and to the uploads of `user`.
+  Result<std::map<std::string, FileInfo>> FindCopies(const LibraryUser& user,
+                                                     const std::vector<FileInfo>& files);
   // Returns the latest manifest of each blob of an ordinary file that is not obsolete in `table`,
   // the current one last. Concurrent or repeated uploads can give a file several blobs.
   Result<std::vector<FileInfo>> ListCurrentBlobs(const FileTable& table,

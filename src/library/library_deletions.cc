@@ -7,6 +7,7 @@
 #include "library/backup_hold.h"
 #include "library/edit_markers.h"
 #include "library/library.h"
+#include "library/moved_files.h"
 #include "library/object_deletions.h"
 
 namespace seqsplit {
@@ -41,11 +42,12 @@ std::unexpected<Error> MakeMissingSuccessorError(const std::string& file_id) {
 }  // namespace
 
 Status Library::DeleteFile(const LibraryUser& user, const std::string& owner_id,
-                           const std::string& file_id, const DeletionHook& before_deletion) {
+                           const std::string& file_id, const DeletionHook& before_deletion,
+                           bool can_be_renamed) {
   SEQSPLIT_ASSIGN_OR_RETURN(const int64_t restore_version, ReadRestoreVersion());
   return RunDeletion(user, owner_id, file_id, before_deletion, [&](const LibraryUser& holder) {
     return DeleteBlobs(holder, owner_id, file_id,
-                       restore_version > 0 && IsMatterPrincipal(owner_id));
+                       restore_version > 0 && IsMatterPrincipal(owner_id), can_be_renamed);
   });
 }
 
@@ -74,12 +76,51 @@ Status Library::RecordDeletionOfCopies(const LibraryUser& user, const std::strin
 
 Status Library::DeleteBlob(const LibraryUser& user, const FileInfo& file) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, file.owner_id));
-  return writer_.DeleteFiles(user, file.owner_id, {file},
+  return writer_.DeleteFiles(user, file.owner_id, {file}, /*copy_keys=*/{},
                              BuildFileContextErasure(file.owner_id, file.id));
 }
 
+Result<std::map<std::string, FileInfo>> Library::FindCopies(const LibraryUser& user,
+                                                            const std::vector<FileInfo>& files) {
+  SEQSPLIT_ASSIGN_OR_RETURN(std::vector<Matter> owners, ListAllMatters());
+  owners.push_back({.id = user.person_id});
+  SEQSPLIT_RETURN_IF_ERROR(tables_.ApplyChangeLogs());
+  std::vector<std::shared_ptr<const FileTable>> tables;
+  for (const Matter& owner : owners) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, tables_.LoadTable(owner.id));
+    tables.push_back(reachable.table);
+  }
+  return FindNewestCopies(files, tables);
+}
+
+Status Library::DeleteMovedFiles(const LibraryUser& user, const std::string& matter_id) {
+  constexpr size_t kMaxFileCountPerChange = 200;
+  SEQSPLIT_ASSIGN_OR_RETURN(const ReachableFiles reachable, ListReachableFiles(matter_id));
+  std::vector<FileInfo> files;
+  for (const auto& [id, file] : reachable.table->files) files.push_back(*file);
+  if (files.empty()) return {};
+  SEQSPLIT_ASSIGN_OR_RETURN(const auto copies, FindCopies(user, files));
+  // An archive that has a file also has its earlier copies.
+  std::erase_if(files, [&](const FileInfo& file) {
+    const auto copy = copies.find(file.sha256);
+    return copy == copies.end() || copy->second.created_unix_ms < file.created_unix_ms;
+  });
+  for (bool has_deleted = false; !files.empty(); has_deleted = true) {
+    std::vector<FileInfo> batch;
+    std::map<std::string, std::string> copy_keys;
+    for (; !files.empty() && batch.size() < kMaxFileCountPerChange; files.pop_back()) {
+      copy_keys[files.back().blob_id] = FormatCopyKey(copies.at(files.back().sha256));
+      batch.push_back(std::move(files.back()));
+    }
+    const Status status = writer_.DeleteFiles(user, matter_id, batch, copy_keys, {});
+    SEQSPLIT_RETURN_IF_ERROR(has_deleted ? MarkUnconfirmed(status) : status);
+  }
+  return {};
+}
+
 Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id,
-                            const std::string& file_id, bool covers_earlier_clusters) {
+                            const std::string& file_id, bool covers_earlier_clusters,
+                            bool can_be_renamed) {
   SEQSPLIT_RETURN_IF_ERROR(PrepareWrite(user, owner_id));
   if (!HasFileIdFormat(file_id)) return MakeUnknownFileError();
   // A write that ends after this read is in the lists that follow.
@@ -97,13 +138,21 @@ Status Library::DeleteBlobs(const LibraryUser& user, const std::string& owner_id
     change.conversation_deletions.push_back({.principal = GetFileIdentityPrincipal(owner_id),
                                              .conversation = GetFirstVersionId(files.back())});
   }
+  std::string copy_key = can_be_renamed ? kUnknownCopyKey : kNoCopyKey;
+  if (is_found && !can_be_renamed) {
+    SEQSPLIT_ASSIGN_OR_RETURN(const auto copies, FindCopies(user, files));
+    if (!copies.empty()) copy_key = FormatCopyKey(copies.begin()->second);
+  }
   AppendPredecessors(*table, files);
+  std::map<std::string, std::string> copy_keys;
+  for (const FileInfo& file : files) copy_keys[file.blob_id] = copy_key;
   if (is_found) {
     std::ranges::copy(unfinished_files, std::back_inserter(files));
   } else {
     files.push_back({.id = file_id});
   }
-  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, files, std::move(change)));
+  SEQSPLIT_RETURN_IF_ERROR(
+      writer_.DeleteFiles(user, owner_id, files, copy_keys, std::move(change)));
   removals_.AddOwner(owner_id);
   return is_found ? Status() : MakeUnknownFileError();
 }
@@ -209,7 +258,8 @@ Status Library::DeleteObjects(const LibraryUser& user, const std::string& owner_
     if (std::ranges::count(change.writes, write.key, &WriteRegistryCall::key) == 0)
       change.writes.push_back(std::move(write));
   }
-  SEQSPLIT_RETURN_IF_ERROR(writer_.DeleteFiles(user, owner_id, versions, std::move(change)));
+  SEQSPLIT_RETURN_IF_ERROR(
+      writer_.DeleteFiles(user, owner_id, versions, /*copy_keys=*/{}, std::move(change)));
   std::ignore = EraseObsoleteFiles(owner_id);  // The maintenance thread repeats it.
   return {};
 }

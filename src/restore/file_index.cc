@@ -7,6 +7,7 @@
 #include "cluster/merge/merge_rules.h"
 #include "library/blob_records.h"
 #include "library/edit_markers.h"
+#include "library/moved_files.h"
 #include "library/object_deletions.h"
 #include "library/replacement_cycles.h"
 
@@ -60,21 +61,27 @@ void FileIndex::AddEntries(std::span<const wire::CatalogEntry> entries, int64_t 
         deletion_keys_.insert(key.substr(0, key.rfind('/') + 1));
       } else if (entry.kind() == wire::CatalogEntry::DELETION && ParseConversationKey(key)) {
         deletion_keys_.insert(key);
+      } else if (entry.kind() == wire::CatalogEntry::PURGE) {
+        purged_principals_.insert(key);
       }
       continue;
     }
     Blob& blob = blobs_[entry.key()];
     if (const std::optional<std::string> successor_key = ParseSuccessorKey(entry)) {
       blob.successor_keys.insert(*successor_key);
+    } else if (IsMoveMarker(entry) && entry.version() > complete_time_ms) {
+      blob.copy_keys.insert(ParseCopyKey(entry));
     } else {
       blob.is_deleted = true;
-      blob.has_certain_marker |= entry.version() <= complete_time_ms;
+      blob.has_certain_marker |=
+          entry.version() <= complete_time_ms || ParseCopyKey(entry) == kNoCopyKey;
       blob.has_no_successor_flag |= HasNoSuccessorFlag(entry);
     }
   }
 }
 
 std::vector<std::string> FileIndex::KeepLastVersions() {
+  std::vector<std::string> warnings = ResolveMoves();
   SuccessorGraph graph;
   for (const auto& [key, blob] : blobs_) {
     if (!blob.is_deleted && !blob.successor_keys.empty()) graph[key] = blob.successor_keys;
@@ -99,7 +106,6 @@ std::vector<std::string> FileIndex::KeepLastVersions() {
     if (blob.internal_file && IsWhole(blob)) internal_files.push_back(blob.internal_file.get());
     if (blob.synced_file && IsWhole(blob)) synced_files.push_back(blob.synced_file.get());
   }
-  std::vector<std::string> warnings;
   const auto keep_file = [&](const FileInfo& file) {
     Blob& blob = blobs_[FormatBlobMarkerKey(file)];
     if (!blob.is_deleted || blob.has_certain_marker) return;
@@ -116,6 +122,7 @@ std::vector<std::string> FileIndex::KeepLastVersions() {
   for (const FileInfo* file : SelectLastSyncedVersions(synced_files)) {
     if (!blobs_[FormatBlobMarkerKey(*file)].has_no_successor_flag) keep_file(*file);
   }
+  KeepLastVersionsOfMovedFiles(warnings);
   return warnings;
 }
 
@@ -187,7 +194,11 @@ void FileIndex::GroupVersions() {
   for (auto& [key, blob] : blobs_) {
     if (blob.is_deleted) continue;
     IsReplaced(blob);  // It sets `identity_key`.
-    if (!blob.identity_key.empty()) versions_[blob.identity_key].add_blob_keys(key);
+    if (blob.identity_key.empty()) continue;
+    wire::FileVersions& versions = versions_[blob.identity_key];
+    versions.add_blob_keys(key);
+    // A move in a restored cluster also writes the marker that covers every version.
+    if (!blob.copy_keys.empty()) versions.set_is_kept(true);
   }
   // Each round doubles the length that a link spans, and a cycle needs no special case.
   for (size_t length = 1; length < blobs_.size(); length *= 2) {
@@ -264,7 +275,8 @@ bool FileIndex::IsDependentMarker(const wire::CatalogEntry& entry) const {
   if (entry.kind() != wire::CatalogEntry::DELETION) return false;
   const auto blob = blobs_.find(entry.key());
   return records_.contains(entry.key()) || ParseSuccessorKey(entry) ||
-         (blob != blobs_.end() && (blob->second.is_marker_ignored || IsAmbiguous(blob->second)));
+         (blob != blobs_.end() && (blob->second.is_marker_ignored ||
+                                   !blob->second.copy_keys.empty() || IsAmbiguous(blob->second)));
 }
 
 bool FileIndex::IsAmbiguousMarker(const wire::CatalogEntry& entry) const {
@@ -281,6 +293,8 @@ FileIndex::RecordRole FileIndex::ClassifyRecord(const std::string& response_id) 
   const auto record = records_.find(response_id);
   if (record == records_.end()) return RecordRole::kOrdinary;
   Blob& blob = *record->second.blob;
+  if (blob.lost_copy && blob.is_deleted)
+    return record->second.is_manifest ? RecordRole::kManifest : RecordRole::kOrdinary;
   if (blob.is_deleted) return IsAmbiguous(blob) ? RecordRole::kReplaced : RecordRole::kOrdinary;
   if (IsReplaced(blob) || (blob.is_on_cycle && record->second.names_successor))
     return RecordRole::kReplaced;
@@ -298,11 +312,14 @@ void FileIndex::AddIdentityKeys(wire::MergeBatch& batch) const {
       (*batch.mutable_file_versions())[versions->first] = versions->second;
   };
   for (const wire::RecordCopy& copy : batch.records()) {
-    const auto record = records_.find(copy.metadata().response_id());
+    const std::string& id = copy.metadata().response_id();
+    const auto source_id = source_record_ids_.find(id);
+    const auto record =
+        records_.find(source_id != source_record_ids_.end() ? source_id->second : id);
     if (record == records_.end()) continue;
     const Blob& blob = *record->second.blob;
-    add_key(record->first, blob);
-    if (!blob.file_id.empty()) (*batch.mutable_file_ids())[record->first] = blob.file_id;
+    if (source_id == source_record_ids_.end()) add_key(id, blob);
+    if (!blob.file_id.empty()) (*batch.mutable_file_ids())[id] = blob.file_id;
   }
   for (const wire::CatalogEntry& entry : batch.entries()) {
     if (!ParseSuccessorKey(entry)) continue;

@@ -40,8 +40,8 @@ class FileIndex {
   void AddHolder(const std::string& response_id, size_t input_index);
 
   // Call these three after all calls of the above, in this order. The first ignores cyclic
-  // replacements and the ambiguous markers of last versions, and returns the warnings. The third
-  // takes each input's `entries`.
+  // replacements, incomplete moves and the ambiguous markers of last versions, and returns the
+  // warnings. The third takes each input's `entries`.
   std::vector<std::string> KeepLastVersions();
   void GroupVersions();
   void MarkKeptFiles(std::span<const wire::CatalogEntry> entries, size_t input_index);
@@ -68,6 +68,17 @@ class FileIndex {
   // cluster into which they are merged can know that.
   bool IsAmbiguousMarker(const wire::CatalogEntry& entry) const;
 
+  // Returns the marker of a move if `entry` is that of an incomplete one, or of a version whose
+  // successors lead only to one. The cluster into which the inputs are merged can have the copy.
+  std::optional<wire::CatalogEntry> BuildIncompleteMoveMarker(wire::CatalogEntry entry) const;
+
+  // Turns a record of a moved file whose copy is lost into one of its substitute, and leaves any
+  // other unchanged. A blob's parts must precede its manifests.
+  void ConvertToSubstitute(wire::RecordCopy& record);
+
+  // Fills the batch's `lost_copy_keys`.
+  void AddLostCopyKeys(wire::MergeBatch& batch) const;
+
   // True if the successors of the blob with `marker_key` lead to a whole or a deleted one.
   bool IsReplacementApplicable(const std::string& marker_key);
 
@@ -92,6 +103,10 @@ class FileIndex {
     Blob* successor =
         nullptr;  // Of a replaced blob. After GroupVersions, the last one of its chain.
     std::set<std::string> successor_keys;
+    // Of the uncertain markers of its move. After KeepLastVersions, only of an incomplete move.
+    std::set<std::string> copy_keys;
+    // The copy for which this blob can be the substitute. The blob is deleted if it is whole.
+    std::optional<BlobTag> lost_copy;
     std::set<size_t> input_indices;  // Of the inputs with a manifest.
     bool is_deleted = false;
     bool has_certain_marker = false;
@@ -111,12 +126,21 @@ class FileIndex {
   bool HasAllRecords(const Blob& blob) const;
   bool IsWhole(Blob& blob) const;
   bool IsReplaced(Blob& blob);
+  // These four are in file_index_moves.cc.
+  bool IsMoveComplete(const std::string& marker_key);
+  std::optional<BlobTag> FindLastCopy(const Blob& blob);
+  std::vector<std::string> ResolveMoves();
+  void KeepLastVersionsOfMovedFiles(std::vector<std::string>& warnings);
 
   std::map<std::string, Blob> blobs_;                   // By the key of their marker.
   std::map<std::string, IndexedRecord> records_;        // By response ID.
   std::map<std::string, wire::FileVersions> versions_;  // By identity key.
   // The keys of the markers of conversations, and those of deleted objects up to their last slash.
   std::set<std::string> deletion_keys_;
+  std::set<std::string> purged_principals_;
+  // These two map the IDs of a substitute's records to those of its source's, and back.
+  std::map<std::string, std::string> source_record_ids_;
+  std::map<std::string, std::string> substitute_record_ids_;
 };
 
 }  // namespace seqsplit

@@ -6,6 +6,7 @@
 
 #include "cluster/listed_metadata.h"
 #include "cluster/replication/deletion_markers.h"
+#include "library/moved_files.h"
 #include "plan/record.h"
 
 namespace seqsplit {
@@ -19,6 +20,8 @@ constexpr const char* kPrincipal = "vs_1/files";
 std::string FormatMarkerKey(const std::string& blob_id) {
   return FormatConversationKey(kPrincipal, HashConversation(blob_id));
 }
+
+std::string FormatCopyKey(const std::string& blob_id) { return FormatBlobTag({"vs_1", blob_id}); }
 
 class FileIndexTest : public testing::Test {
  protected:
@@ -58,6 +61,21 @@ class FileIndexTest : public testing::Test {
     marker.set_key(FormatMarkerKey(blob_id));
     if (!successor_id.empty()) AppendSuccessor(HashConversation(successor_id), marker);
     index_.AddEntries({&marker, 1});
+  }
+
+  // The marker is from after the time up to which the inputs are complete.
+  void AddMove(const std::string& blob_id, const std::string& copy_key) {
+    wire::CatalogEntry marker;
+    marker.set_kind(wire::CatalogEntry::DELETION);
+    marker.set_key(FormatMarkerKey(blob_id));
+    marker.set_version(2);
+    AppendCopyKey(copy_key, marker);
+    AppendNoSuccessorFlag(marker);
+    index_.AddEntries({&marker, 1}, /*complete_time_ms=*/1);
+  }
+
+  bool IsKept(const std::string& blob_id) {
+    return index_.ClassifyRecord(blob_id + "/manifest") == Role::kManifest;
   }
 
   FileIndex index_;
@@ -163,6 +181,52 @@ TEST_F(FileIndexTest, UnflaggedMarkerKeepsOnlyTheLastVersionOfASyncedFile) {
   EXPECT_EQ(index_.ClassifyRecord("last"), Role::kManifest);
   for (const std::string blob_id : {"certain", "edited", "moved", "flagged", "uploaded"})
     EXPECT_EQ(index_.ClassifyRecord(blob_id), Role::kOrdinary) << blob_id;
+}
+
+TEST_F(FileIndexTest, MoveNeedsASubstituteUnlessItLeadsToAWholeOrDeletedBlob) {
+  for (const std::string outcome : {"partial", "whole", "deleted", "replaced", "renamed"}) {
+    AddFile("source/" + outcome);
+    AddMove("source/" + outcome, FormatCopyKey("first copy/" + outcome));
+    AddMove("first copy/" + outcome, FormatCopyKey(outcome));
+  }
+  AddManifest("partial");
+  AddFile("whole");
+  AddMove("deleted", kNoCopyKey);
+  AddMarker("replaced", "whole");
+  AddMove("renamed", kUnknownCopyKey);
+  EXPECT_EQ(index_.KeepLastVersions().size(), 2);
+  for (const std::string outcome : {"partial", "renamed"}) {
+    EXPECT_TRUE(IsKept("source/" + outcome)) << outcome;
+    wire::RecordCopy part;
+    part.mutable_metadata()->set_response_id("source/" + outcome + "/part");
+    wire::ResponseHeader header;
+    header.set_blob_part("text");
+    part.set_header(header.SerializeAsString());
+    index_.ConvertToSubstitute(part);
+    EXPECT_EQ(part.metadata().conversation_hash(),
+              HashConversation(DeriveSubstituteBlobId({"vs_1", outcome})));
+  }
+  for (const std::string outcome : {"whole", "deleted", "replaced"})
+    EXPECT_FALSE(IsKept("source/" + outcome)) << outcome;
+}
+
+TEST_F(FileIndexTest, FileThatWasReplacedAndThenMovedKeepsItsLastWholeVersion) {
+  AddFile("1");
+  AddFile("2");
+  AddMarker("1", "2");
+  AddMarker("2", "3");
+  AddMove("3", FormatCopyKey("copy"));
+  EXPECT_EQ(index_.KeepLastVersions().size(), 1);
+  EXPECT_FALSE(IsKept("1"));
+  EXPECT_TRUE(IsKept("2"));
+}
+
+TEST_F(FileIndexTest, CopiesThatNameEachOtherAreBothDeleted) {
+  AddFile("first");
+  AddMove("first", FormatCopyKey("second"));
+  AddMove("second", FormatCopyKey("first"));
+  EXPECT_TRUE(index_.KeepLastVersions().empty());
+  EXPECT_FALSE(IsKept("first"));
 }
 
 TEST_F(FileIndexTest, MarkerOfAnInterruptedWriteErasesNoWholeCopy) {

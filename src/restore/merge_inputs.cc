@@ -282,6 +282,7 @@ Status MergeInputs::ScanInput(const fs::path& path, size_t index) {
 
 Status MergeInputs::VisitBatches(const BatchHandler& visit) {
   BatchWriter writer(visit, files_);
+  files_.AddLostCopyKeys(writer.GetBatch());
   for (const Input& input : inputs_) {
     const std::vector<wire::CatalogEntry>& entries = input.description.entries;
     for (const wire::CatalogEntry& entry : entries) {
@@ -312,13 +313,16 @@ bool MergeInputs::IsAmbiguousRecordMarker(const Input& input,
 }
 
 Status MergeInputs::WriteLateMarkers(BatchWriter& writer) {
+  const auto write_marker = [&](const Input& input, const wire::CatalogEntry& marker,
+                                bool is_ambiguous) {
+    writer.GetBatch().set_has_ambiguous_markers(is_ambiguous);
+    return writer.FlushIfFull(input, *writer.GetBatch().add_entries() = marker);
+  };
   const auto write_markers = [&](const auto& is_selected, bool are_ambiguous) -> Status {
     for (const Input& input : inputs_) {
       for (const wire::CatalogEntry& entry : input.description.entries) {
-        if (!is_selected(input, entry)) continue;
-        writer.GetBatch().set_has_ambiguous_markers(are_ambiguous);
-        SEQSPLIT_RETURN_IF_ERROR(
-            writer.FlushIfFull(input, *writer.GetBatch().add_entries() = entry));
+        if (is_selected(input, entry))
+          SEQSPLIT_RETURN_IF_ERROR(write_marker(input, entry, are_ambiguous));
       }
       SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
     }
@@ -332,6 +336,13 @@ Status MergeInputs::WriteLateMarkers(BatchWriter& writer) {
   };
   SEQSPLIT_RETURN_IF_ERROR(write_markers(is_replacement, /*are_ambiguous=*/false));
   SEQSPLIT_RETURN_IF_ERROR(write_markers(is_ambiguous, /*are_ambiguous=*/true));
+  for (const Input& input : inputs_) {
+    for (const wire::CatalogEntry& entry : input.description.entries) {
+      const std::optional<wire::CatalogEntry> marker = files_.BuildIncompleteMoveMarker(entry);
+      if (marker) SEQSPLIT_RETURN_IF_ERROR(write_marker(input, *marker, /*is_ambiguous=*/true));
+    }
+    SEQSPLIT_RETURN_IF_ERROR(writer.FlushBatch(input));
+  }
   return write_markers(std::bind_front(&MergeInputs::IsAmbiguousRecordMarker, this),
                        /*are_ambiguous=*/false);
 }
@@ -413,6 +424,7 @@ Status MergeInputs::WriteRecords(BatchWriter& writer) {
       }
       if (role == FileIndex::RecordRole::kPartial)
         writer.GetBatch().add_partial_file_record_ids(merged.response_id());
+      files_.ConvertToSubstitute(copy);
       return writer.FlushIfFull(input, *writer.GetBatch().add_records() = std::move(copy));
     };
     SEQSPLIT_RETURN_IF_ERROR(input.source->VisitRecords(is_selected, write_record));
@@ -420,6 +432,7 @@ Status MergeInputs::WriteRecords(BatchWriter& writer) {
   }
   for (const Input& input : inputs_) {
     for (wire::RecordCopy& manifest : manifests[&input]) {
+      files_.ConvertToSubstitute(manifest);
       SEQSPLIT_RETURN_IF_ERROR(
           writer.FlushIfFull(input, *writer.GetBatch().add_records() = std::move(manifest)));
     }

@@ -12,6 +12,7 @@
 #include "cluster/catalog/offline_changes.h"
 #include "cluster/cluster_settings.h"
 #include "cluster/library_keys.h"
+#include "library/moved_files.h"
 #include "node/node_settings.h"
 #include "store/record_store.h"
 
@@ -246,6 +247,7 @@ Result<RestoreSummary> WriteRestoredStore(MergeInputs& inputs, const NewCluster&
     for (const std::string& id : RemovePartialFileRecords(is_omitted, batch))
       inputs.ReportOmittedRecord(id);
     RemoveIdentitiesOfKeptFiles(std::mem_fn(&wire::FileVersions::is_kept), batch);
+    RemoveIncompleteMoves([](const std::string&) { return false; }, batch);
     return builder.ApplyBatch(std::move(batch));
   }));
   return builder.FinishStore(inputs, cluster);

@@ -1,13 +1,12 @@
 """Restores and merges apply the deletions and replacements of files, and nothing else."""
 
 import re
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from directory_support import LocalDirectory
-from library.test_library_outages import count_records, stop_and_await_nodes
+from library.test_library_outages import count_records
 from library_support import LibraryUser
 from local_cluster import run_seqsplit, wait_until
 from review_support import MatterEditor
@@ -152,33 +151,3 @@ def test_join_after_the_merge_of_an_own_archive_stops_no_member(old_cluster, tmp
         old_cluster.start_node(nodes[-1], wait_until_ready=False)
         wait_until(lambda: all(node.is_ready() for node in nodes))
     assert "a restore has replaced" not in old_cluster.log_path.read_text()
-
-
-def move_archived_file(old_cluster, path):
-    """Copies an archived file while the last node is off, and deletes the source through it."""
-    source = MatterEditor(LibraryUser(old_cluster, "Ana"))
-    target, survivor = MatterEditor(source.user), old_cluster.nodes[-1]
-    file_id = source.upload_file("lease.txt", "The rent is 900.")
-    source.upload_file("memo.txt", "The term is 5 years.")
-    old_cluster.run_command("backup", "--output", path)
-    stop_and_await_nodes(old_cluster, [survivor])
-    target.request_json("POST", target.files_path, {"file_id": file_id})
-    old_cluster.start_node(survivor)
-    source.user.delete_file(source.matter_id, file_id, node=survivor)
-    survivor.stop(signal.SIGINT)
-    stop_nodes(old_cluster)
-    return source, target
-
-
-def test_survivor_names_the_archived_file_that_it_erases(start_cluster, tmp_path):
-    old, path = start_cluster(name="old", node_count=4), tmp_path / "archive"
-    source, _ = move_archived_file(old, path)
-    survivor_directory = old.nodes[-1].data_dir
-    restored = start_cluster("--restore", path, survivor_directory, name="both", node_count=2)
-    merged = restore_cluster(start_cluster, "merged", path, source.user)
-    outputs = [
-        restored.log_path.read_text(),
-        merged.run_command("merge", survivor_directory).stderr,
-    ]
-    for output in outputs:
-        assert re.findall('the file "(.*)" .file-.* was deleted after', output) == ["lease.txt"]

@@ -1,14 +1,12 @@
 """The README's known issues of merges."""
 
-import contextlib
 import signal
-import sqlite3
 import time
 from pathlib import Path
 
 from backups.restore_support import start_nodes, stop_nodes
 from backups.test_library_merges import restore_cluster
-from backups.test_merged_files import move_archived_file
+from backups.test_moved_files import delete_stored_parts
 from directory_support import LocalDirectory, get_key_status, sign_in
 from known_issues import check_known_issue, mark_known_issue
 from library_support import LibraryUser
@@ -110,25 +108,6 @@ def test_merge_brings_a_used_matter_that_the_backup_has_as_expired(start_cluster
     second = restore_cluster(start_cluster, "second", tmp_path / "Tue.backup", ana)
     second.run_command("merge", first.directory)
     check_known_issue(ana.list_matter_ids() == {matter_id}, "the merge has left out the matter")
-
-
-def delete_stored_parts(node):
-    with contextlib.closing(sqlite3.connect(Path(node.data_dir, "records.db"))) as database:
-        for table in ("record_headers", "record_summaries"):  # Only parts have such IDs.
-            database.execute(f"DELETE FROM {table} WHERE key >= ?", [b"resp_1"])
-        database.commit()
-
-
-@mark_known_issue("the deletion's marker does not name the copy, which the survivor lacks")
-def test_survivor_erases_no_moved_file(start_cluster, tmp_path):
-    old, path = start_cluster(name="old", node_count=4), tmp_path / "archive"
-    source, target = move_archived_file(old, path)
-    delete_stored_parts(old.nodes[-1])  # A repair can have copied the new ones to it.
-    merged = restore_cluster(start_cluster, "merged", path, source.user)
-    merged.run_command("merge", old.nodes[-1].data_dir)
-    names = [file["filename"] for file in source.list_files() + target.list_files()]
-    assert "memo.txt" in names
-    check_known_issue("lease.txt" in names, names)
 
 
 @mark_known_issue("a table's read fails if any of its result files lacks a part")

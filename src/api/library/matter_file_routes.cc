@@ -119,6 +119,9 @@ ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& libra
   SEQSPLIT_RETURN_IF_ERROR(CheckEditAccess(context, library));
   const LibraryUser user = GetLibraryUser(context);
   const std::string successor_id = context.GetRequest().GetQueryValue("replaced_by");
+  const std::string can_be_renamed = context.GetRequest().GetQueryValue("can_be_renamed");
+  if (!can_be_renamed.empty() && can_be_renamed != "true" && can_be_renamed != "false")
+    return MakeError(ErrorCode::kInvalidArgument, "'can_be_renamed' must be true or false.");
   Library::DeletionHook check_source;
   if (const std::string id = context.GetRequest().GetQueryValue("sync_source"); !id.empty()) {
     check_source = [&, id](const FileInfo& file) {
@@ -127,7 +130,8 @@ ApiResult<HttpResponse> DeleteMatterFile(RequestContext& context, Library& libra
   }
   SEQSPLIT_RETURN_IF_ERROR(
       successor_id.empty()
-          ? library.DeleteFile(user, context.id, context.child_id, check_source)
+          ? library.DeleteFile(user, context.id, context.child_id, check_source,
+                               can_be_renamed == "true")
           : library.ReplaceFile(user, context.id, context.child_id, successor_id, check_source));
   return BuildJsonResponse(
       {{"id", context.child_id}, {"object", "vector_store.file.deleted"}, {"deleted", true}});

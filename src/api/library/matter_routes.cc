@@ -297,6 +297,9 @@ ApiResult<HttpResponse> UpdateMatter(RequestContext& context, Library& library) 
 }
 
 ApiResult<HttpResponse> DeleteMatter(RequestContext& context, Library& library) {
+  // The erasure reports a lack of access, which it first confirms.
+  if (library.CheckAccess(GetLibraryUser(context), context.id, MatterRole::kEdit))
+    SEQSPLIT_RETURN_IF_ERROR(library.DeleteMovedFiles(GetLibraryUser(context), context.id));
   const auto build_change = [user = GetLibraryUser(context), id = context.id](
                                 const RegistryReader& read_registry) -> Result<RegistryChange> {
     SEQSPLIT_RETURN_IF_ERROR(FindMatter(read_registry, user, id, MatterRole::kEdit));

@@ -63,7 +63,9 @@ RouteResult MergeBatch(RequestContext& context) {
   if (!status) co_return std::unexpected(status.error());
   std::vector<FileInfo> ambiguous_files;
   std::vector<std::string> erased_file_warnings;
+  const auto warnings = std::make_shared<std::vector<std::string>>();
   const auto remove_records = [&](Library& library) -> Result<std::vector<std::string>> {
+    SEQSPLIT_ASSIGN_OR_RETURN(*warnings, MergeMoves(library, batch));
     SEQSPLIT_RETURN_IF_ERROR(DeleteBlobsOfErasedMatters(library, batch));
     SEQSPLIT_RETURN_IF_ERROR(DeferReplacements(library, batch));
     SEQSPLIT_ASSIGN_OR_RETURN(ambiguous_files,
@@ -73,7 +75,6 @@ RouteResult MergeBatch(RequestContext& context) {
   SEQSPLIT_ASSIGN_OR_CO_RETURN(const std::vector<std::string> omitted_ids,
                                co_await RunOnLibrary(context, remove_records));
   const auto kept_files = std::make_shared<KeptFiles>();
-  const auto warnings = std::make_shared<std::vector<std::string>>();
   request->build_entries =
       std::bind_front(BuildEntriesSparingFiles, std::move(ambiguous_files), kept_files, warnings);
   const ClientCall call = MergeCall{request};

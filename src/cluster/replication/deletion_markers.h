@@ -92,7 +92,7 @@ void AppendNoSuccessorFlag(wire::CatalogEntry& marker);
 bool HasNoSuccessorFlag(const wire::CatalogEntry& marker);
 
 // A move is a copy and a deletion. So since release 0.4.0, the marker of a deleted blob has the
-// marker key of the blob to which its file can have moved, or one of these two values.
+// FormatBlobTag of the blob to which its file can have moved, or one of these two values.
 inline constexpr const char* kNoCopyKey = "none";
 inline constexpr const char* kUnknownCopyKey = "unknown";
 // It must precede AppendNoSuccessorFlag.

@@ -190,8 +190,8 @@ Status RevisionAllocator::CheckCreationIsOpen(const std::string& owner_id,
   });
 }
 
-Status RevisionAllocator::WaitForLockRelease(const std::string& owner_id,
-                                             const std::string& lock_name) {
+Result<bool> RevisionAllocator::WaitForLockRelease(const std::string& owner_id,
+                                                   const std::string& lock_name) {
   const std::string key = kRevisionKeyPrefix + owner_id;
   const std::string lock_key = ComputeDigest(lock_name);
   // A read of this node's registry can lack the latest lock, and an ordered change cannot.
@@ -199,7 +199,7 @@ Status RevisionAllocator::WaitForLockRelease(const std::string& owner_id,
                               entry.RaiseRevision(0);
                               return Status();
                             }));
-  if (!initial.locks.contains(lock_key)) return {};
+  if (!initial.locks.contains(lock_key)) return true;
   const Lock& held = initial.locks.at(lock_key);
   auto next_status_time = std::chrono::steady_clock::now() + kStatusInterval;
   for (const auto deadline = std::chrono::steady_clock::now() + kChangeWaitTimeout;
@@ -208,13 +208,12 @@ Status RevisionAllocator::WaitForLockRelease(const std::string& owner_id,
     SEQSPLIT_ASSIGN_OR_RETURN(const RegistryRead read,
                               client_.RunCall<RegistryRead>(ReadRegistryCall{key}));
     const OwnerEntry known = OwnerEntry::ParseValue(FindExactValue(read.entries, key));
-    if (!known.IsLocked(lock_key, read.cluster_time_ms) ||
-        known.locks.at(lock_key).revision != held.revision)
-      return {};
+    if (!known.HasLock(lock_key, held.revision)) return true;
+    if (!known.IsLocked(lock_key, read.cluster_time_ms)) return false;
     if (std::chrono::steady_clock::now() < next_status_time) continue;
     next_status_time += kStatusInterval;
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_abandoned, IsNodeMissing(held.node_id));
-    if (is_abandoned) return {};
+    if (is_abandoned) return false;
   }
   return MakeWaitTimeoutError();
 }

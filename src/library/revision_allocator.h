@@ -38,9 +38,9 @@ class RevisionAllocator {
   Status CheckCreationIsOpen(const std::string& owner_id, const std::string& lock_name,
                              const std::string& file_id);
 
-  // Returns once the change that holds `lock_name` at this call has ended, or its lock can be taken
-  // over. It takes no lock, so its callers do not wait for each other.
-  Status WaitForLockRelease(const std::string& owner_id, const std::string& lock_name);
+  // Returns true once the change that holds `lock_name` at this call has ended, and false once its
+  // lock can be taken over. It takes no lock, so its callers do not wait for each other.
+  Result<bool> WaitForLockRelease(const std::string& owner_id, const std::string& lock_name);
 
   // Releases the locks that an earlier process of this node holds. The other nodes do not take them
   // over, because they reach this one.

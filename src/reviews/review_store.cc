@@ -431,11 +431,23 @@ Status ReviewStore::RunCellRemoval(const std::string& review_id,
 }
 
 // A removal that takes the lock after WaitForLockRelease has started reads the verdict. An earlier
-// one has written its definition when that returns.
+// one has written its definition when that returns true. One whose node has stalled can still write
+// it, so an unchanged definition with a greater revision has to outrank that.
 Status ReviewStore::ConfirmVerdict(const Review& review, const std::string& cell_id) const {
+  const auto keep_definition = [&](const StoredDefinition* current) -> Result<json> {
+    if (current == nullptr) return MakeAbsenceError(review.id);
+    return Result<json>(std::in_place, current->content);
+  };
+  const auto raise_revision = [&]() -> Status {
+    SEQSPLIT_RETURN_IF_ERROR(
+        WriteDefinition(kReviewPurpose, review.id, std::nullopt, keep_definition));
+    return {};
+  };
   const auto check_cell = [&]() -> Status {
-    SEQSPLIT_RETURN_IF_ERROR(library_.GetRevisionAllocator().WaitForLockRelease(
-        owner_id_, FormatCellRemovalLockName(review.id)));
+    SEQSPLIT_ASSIGN_OR_RETURN(const bool is_released,
+                              library_.GetRevisionAllocator().WaitForLockRelease(
+                                  owner_id_, FormatCellRemovalLockName(review.id)));
+    if (!is_released) SEQSPLIT_RETURN_IF_ERROR(RunCellRemoval(review.id, raise_revision));
     SEQSPLIT_ASSIGN_OR_RETURN(const auto files, ListFiles(kReviewPurpose, review.id));
     if (!files.empty() && GetPublicRevision(files.front()) == review.revision) return {};
     SEQSPLIT_ASSIGN_OR_RETURN(const StoredDefinition definition,

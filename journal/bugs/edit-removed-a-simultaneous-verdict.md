@@ -17,6 +17,8 @@ A verdict whose cell is gone gets 503 and not 404, because it is stored, and sho
 
 **Cost.** One more ordered change for each verdict, and two for an edit on the page that removes cells.
 
-**Limits.** A node of 0.3.0 does neither check. A verdict does not wait for a lock that can be taken over, so an edit whose node stalls between its count and its write can miss it.
+**A stalled edit.** At first, a verdict did not wait for a lock that can be taken over, so an edit whose node stalled between its count and its write missed it. The verdict now takes that lock, and writes the unchanged table with a greater revision, which outranks the late write. Waiting instead would block every verdict until the node returns. `ReviewStoreTest` pauses the edit before each of its calls.
+
+**Limits.** A node of 0.3.0 does neither check. If a second edit takes the stalled one's lock and writes nothing, a verdict sees no lock, and the stalled edit can still miss it.
 
 **Tests.** `test_edit_asks_about_a_verdict_from_after_its_last_read`, `test_edit_removes_no_more_verdicts_than_its_limit` and `test_verdict_and_a_simultaneous_removal_of_its_cell_do_not_both_succeed`. All failed without the fix.

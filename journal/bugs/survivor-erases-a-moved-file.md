@@ -1,4 +1,4 @@
-# A survivor erases an archived file that was moved after the backup (open)
+# A survivor erases an archived file that was moved after the backup
 
 **Found by** the operator's tester. Ten files were attached to another matter and deleted from the first. A restore of the archive with one survivor of six had 9 or 10 of them in neither matter, with one warning. `sync` does the same to a file that is renamed and edited.
 
@@ -10,10 +10,8 @@
 | Store the archived bytes under the copy's matter | The right result, but the survivor can lack every trace of the copy, and a record's ID covers its owner, so all would be rewritten |
 | Name each such file | Built. It is no fix, but the archive still has the file, and the admin now knows |
 
-The first two were examined and not built.
+The first two were examined and not built at first. [Both were built later](../moves-in-a-restore.md), and the warning remains for the markers of release 0.3.1.
 
 **Cost.** A restore or merge with such a survivor prints a line for each file that was deleted after the backup, moved or not. A merge whose batch is repeated after a node's failure can omit lines.
 
 **Limit.** Its tester found that nothing is named if the move ends with the deletion of the first matter, which writes no marker for each file. Nor is a file that was replaced and then moved.
-
-**Tests.** `test_survivor_names_the_archived_file_that_it_erases`, and the expected failure `test_survivor_erases_no_moved_file`.

@@ -152,6 +152,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Bounded disk use: short retention, token blocks and surplus copies](bounded-disk-use.md)
 - [Removing a node that knows the cluster secret](removing-a-node.md)
 - [Files as records](files-as-records.md)
+- [Deletions and replacements commit where they are ordered](ordered-deletions.md)
+- [A move is not a deletion](moves-in-a-restore.md)
 - [The conditions of a selection score](selection-score-conditions.md)
 - [A file's erasure is a state](file-erasure-as-a-state.md)
 - [A private request shares only its files' blocks](private-keys-in-a-matter-scope.md)

@@ -23,7 +23,10 @@ A marker counts as before if the inputs are complete up to its time. The marker 
 
 ## Results
 
-RESULTS
+| 24 archived files, moved to another matter; the archive and one survivor of five; one run each | In neither matter | In the second matter |
+|---|---|---|
+| With only the warning | 17 | 7 |
+| With markers and substitutes | 0 | 24 |
 
 ## Costs and limits
 

@@ -26,6 +26,9 @@ The other holders of a lock commit by a manifest, and needed no slot: the next h
 
 ## Results
 
-RESULTS
+With three real nodes and a pause of 2 s, each of 16 attempts left a file. Before, the first attempt left none.
+`PausedChangeTest` pauses a replacement or a deletion before each of its calls in turn, with and without a backup's hold.
+
+**Cost.** A deletion now takes a Paxos slot, so it shares the capacity of the ordered changes.
 
 **Limit.** A node of release 0.3.1 still commits by a manifest, so a pause of such a node keeps the bug until its upgrade.

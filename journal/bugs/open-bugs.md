@@ -39,7 +39,6 @@ An issue without a row here was not attempted for lack of time.
 | Merges after copies or a sibling restore; a program key under a revoked account key | Restore versions form a list, and an epoch has none. An order by epoch was built, and reverted because it lost edits in the opposite history ([merge-after-copies-reverted-edits.md](merge-after-copies-reverted-edits.md)). The other designs were only examined ([merges-with-a-wrong-order.md](merges-with-a-wrong-order.md)). The README's remedy for a sibling was not run |
 | A used matter that the restored backup has as expired | A purge is permanent ([merge-erased-files-that-nobody-deleted.md](merge-erased-files-that-nobody-deleted.md)) |
 | A synced file that 0.3.0 deleted | A replacement and a deletion leave a survivor the same state, and losing the only version is worse ([released-survivor-erases-a-replaced-file.md](released-survivor-erases-a-replaced-file.md)) |
-| A survivor that erases a moved file | The deletion is a person's, and the survivor can lack every trace of the copy. Only a warning was built ([survivor-erases-a-moved-file.md](survivor-erases-a-moved-file.md)) |
 | A table with a lost result file | Skipping the file would show an outdated verdict as current. No fix was built ([lost-result-file-blocks-its-table.md](lost-result-file-blocks-its-table.md)) |
 | A response that another model's cluster has read as failed | No fix was built ([merge-cuts-a-response-that-was-read-as-failed.md](merge-cuts-a-response-that-was-read-as-failed.md)) |
 | The later steps of a paused node's request | No fix was built. Its test covers the deletion, and is not strict, because the pause can make the request fail ([paused-node-ran-later-steps.md](paused-node-ran-later-steps.md)) |
@@ -87,10 +86,10 @@ An issue without a row here was not attempted for lack of time.
 | The quotation check on a full budget | It needs a real model's answer about 2 MiB of text |
 | Ordered changes on links that are all slow | It is the capacity of one Paxos sequence, and depends on real time. One queue for each node did not help ([new-slots-starved-a-slow-node.md](new-slots-starved-a-slow-node.md)) |
 | Slow downloads on a full budget; a step of 0.3.0 that no result lists; the copies of a killed concurrent sync | Derived from the code, and not reproduced |
-| A file that moves twice beside constant deletions; a verdict beside a stalled edit or a node of 0.3.0; reads beyond the audit log's reserve; a node that fails while it stores a `replaced_by` | They are the limits of fixes, derived from the code ([archive-lacked-a-file-that-moved-twice.md](archive-lacked-a-file-that-moved-twice.md), [edit-removed-a-simultaneous-verdict.md](edit-removed-a-simultaneous-verdict.md), [full-disks-lose-audited-reads.md](full-disks-lose-audited-reads.md), [paused-replacement-erased-the-last-version.md](paused-replacement-erased-the-last-version.md)). The backup's warning and the reserve's capacity have ordinary tests |
+| A file that moves twice beside constant deletions; a verdict beside a stalled edit and a refused one, or a node of 0.3.0; reads beyond the audit log's reserve; a move that a survivor cannot complete | They are the limits of fixes, derived from the code ([archive-lacked-a-file-that-moved-twice.md](archive-lacked-a-file-that-moved-twice.md), [edit-removed-a-simultaneous-verdict.md](edit-removed-a-simultaneous-verdict.md), [full-disks-lose-audited-reads.md](full-disks-lose-audited-reads.md), [moves-in-a-restore.md](../moves-in-a-restore.md)). The backup's warning and the reserve's capacity have ordinary tests |
 | A read beside the deletion of another copy; a batch's 503 | Derived from the code, and not reproduced ([read-failed-with-another-copy.md](read-failed-with-another-copy.md), [table-edit-was-refused-and-stored.md](table-edit-was-refused-and-stored.md)) |
 | Memberships after a start from copies | It depends on how long the originals ran |
-| A merge after the restore of an incomplete archive of 0.3.0; a file that was replaced without `replaced_by` | Not written. The second has the cause of the moved file's test |
+| A merge after the restore of an incomplete archive of 0.3.0 | Not written |
 | Variants of a documents' issue that has a test: a mail's false charset warning, or its cut after a short line; covered Word text without LibreOffice or its fonts; a large label that touches its word; default tab stops; a left-to-right line with mostly Hebrew letters; a number between two directions; an RTF move that a reset ends; the page of a very full one-page PDF | Not written |
 | 32 deletions of turns at once | It depends on the machine's speed |
 | The delay before the steps of 0.3.0 are erased | A test of it would race with the erasure |

@@ -120,6 +120,7 @@ Result<NodeExit> RunNode(const NodeOptions& options) {
   http.selection = node->GetSelection();
   http.library = node->GetLibrary();
   http.search = node->GetSearch();
+  http.is_known_to_be_ready = [&] { return node->IsKnownToBeReady(); };
   http.admin_routes = BuildAdminRoutes(*node);
   http.list_cluster_secrets = [&] {
     return BuildPeerTrust(settings.secret, node->GetState()).secrets;

@@ -316,16 +316,20 @@ struct NodeCore::Components {
     return *limit;
   }
 
+  bool IsReady() const {
+    const ClusterView& view = session.view;
+    return replication.CanCommit() && !replication.IsBeingRestored() &&
+           view.IsReachable(view.scheduler) && !session.GetSelf().is_draining &&
+           !session.is_model_replaced && !AreSamplingDefaultsDisputed(view);
+  }
+
   StatusRead ReadStatus(const ReadStatusCall& call) {
     const ClusterView& view = session.view;
-    const bool has_disputed_defaults = AreSamplingDefaultsDisputed(view);
-    const bool is_ready = replication.CanCommit() && !replication.IsBeingRestored() &&
-                          view.IsReachable(view.scheduler) && !session.GetSelf().is_draining &&
-                          !session.is_model_replaced && !has_disputed_defaults;
+    const bool is_ready = IsReady();
     nlohmann::json status = FormatViewJson(view);
     directory.SeparateWorkers(status);
     status["is_ready"] = is_ready;
-    if (has_disputed_defaults) status["model_error"] = kDisputedDefaultsMessage;
+    if (AreSamplingDefaultsDisputed(view)) status["model_error"] = kDisputedDefaultsMessage;
     status["model_hash"] = session.GetModel().model_hash;
     status["numerics_version"] = kNumericsVersion;
     status.update(FormatSettingsJson(*cluster_settings));
@@ -430,6 +434,8 @@ bool NodeCore::IsPurged(const std::string& principal) const {
 }
 
 bool NodeCore::HasLease() const { return components_->replication.HasLease(); }
+
+bool NodeCore::IsReady() const { return components_->IsReady(); }
 
 bool NodeCore::CanCommit() const { return components_->replication.ReachesTwoStores(); }
 

@@ -106,6 +106,9 @@ class NodeCore {
   // True if this node may answer clients.
   bool HasLease() const;
 
+  // True if this node can admit requests. It is StatusRead::is_ready.
+  bool IsReady() const;
+
   // True if this node can commit the tokens of its open streams, which needs no lease.
   bool CanCommit() const;
 

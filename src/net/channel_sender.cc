@@ -67,6 +67,8 @@ void ChannelSender::Reconnect() {
   wake_timer_.cancel();
 }
 
+void ChannelSender::DiscardFrames() { is_connected_ ? Reconnect() : DropQueue(); }
+
 void ChannelSender::AdoptConnection(std::shared_ptr<Connection> connection) {
   if (const auto replaced = std::exchange(adopted_connection_, std::move(connection)))
     replaced->Close();

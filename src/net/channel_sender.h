@@ -30,6 +30,8 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
 
   // Fails the current connection, which drops the queue.
   void Reconnect();
+  // Like Reconnect, but lets a dial continue, because it has carried no frame.
+  void DiscardFrames();
 
   // Replaces the connection of a channel to a worker node with one that the worker has opened.
   void AdoptConnection(std::shared_ptr<Connection> connection);

@@ -117,10 +117,10 @@ class TlsTransport final : public Transport {
     }
   }
 
-  void AbortProbes(const std::string& node) override {
+  void AbortProbes(const std::string& node, bool is_sending) override {
     const auto peer = peers_.find(node);
     if (peer == peers_.end()) return;
-    peer->second.GetSender(Channel::kProbe).Reconnect();
+    if (is_sending) return peer->second.GetSender(Channel::kProbe).DiscardFrames();
     const auto& inbound = peer->second.inbound[std::to_underlying(Channel::kProbe)];
     if (inbound) inbound->Close();
   }

@@ -166,8 +166,9 @@ class Transport {
   // Drops the queued frames that have this ID. A frame that is being written is completed.
   virtual void CancelTransfer(uint64_t transfer_id) = 0;
 
-  // Discards the probe frames to and from `peer`, including one that is being written.
-  virtual void AbortProbes(const std::string& peer) = 0;
+  // Discards the probe frames to `peer` if `is_sending`, and else those from it, including one that
+  // is being written. That costs both nodes a TLS handshake.
+  virtual void AbortProbes(const std::string& peer, bool is_sending) = 0;
 
   // Applies to open connections too.
   virtual void SetTrust(PeerTrust trust) = 0;

@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kMaxHeldInputCount = 4096;
 // After this long without the ability to commit, the streams are better served by another node.
 constexpr Duration kCutOffTimeout = std::chrono::milliseconds(500);
+constexpr Duration kReadinessLifetime = 5 * kTickInterval;
 // A removed machine can claim to be a successor, so that stops only a node without a majority.
 constexpr Duration kSuccessorClaimTimeout = std::chrono::seconds(10);
 
@@ -79,6 +80,8 @@ void CoreDriver::ApplyInput(CoreInput input) {
   for (const std::string& principal : outbox.purged_principals)
     dependencies_.selection.HandlePurge(principal);
   calls_.PublishSettings(core_.GetSettings());
+  // No client that has seen an event of an unready core gets a 200 from /health afterwards.
+  if (!outbox.client_events.empty() && !core_.IsReady()) readiness_end_time_ = Instant::min();
   for (auto& [call_id, event] : outbox.client_events) {
     if (auto* status = std::get_if<StatusRead>(&event)) {
       status->json.back() = ',';
@@ -94,12 +97,16 @@ void CoreDriver::ApplyTick() {
       undialled_nodes_ != dependencies_.network.GetTransport().ListUndialledPeers()) {
     ReportPeerIdentities();
   }
+  const Instant start_time = ReadBootClock();
   ApplyInput(Tick{});
   const Instant now = ReadBootClock();
   if (core_.HasLease()) last_lease_time_ = now;
   if (core_.CanCommit()) last_commit_capable_time_ = now;
   calls_.SetCutOff(now - last_commit_capable_time_ > kCutOffTimeout);
+  readiness_end_time_ = core_.IsReady() ? start_time + kReadinessLifetime : Instant::min();
 }
+
+bool CoreDriver::IsKnownToBeReady() const { return ReadBootClock() < readiness_end_time_.load(); }
 
 void CoreDriver::OpenToPeers() {
   is_open_to_peers_ = true;

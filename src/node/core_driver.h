@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -49,6 +50,10 @@ class CoreDriver {
   // True if a cluster that was restored from this one has replaced it, so this node has to exit.
   bool HasSuccessor() const { return has_successor_; }
 
+  // True if the core was ready at its latest tick, and the event loop has not stalled since.
+  // Thread-safe.
+  bool IsKnownToBeReady() const;
+
   const NodeCore& GetCore() const { return core_; }
   const ClusterView& GetView() const { return core_.GetMembership().GetView(); }
   Status GetMemoryStatus() const { return executor_.GetMemoryStatus(); }
@@ -70,6 +75,7 @@ class CoreDriver {
   std::set<NodeId> undialled_nodes_;  // As last reported in PeerIdentities.
   Instant last_commit_capable_time_;
   Instant last_lease_time_;  // Or that of the start.
+  std::atomic<Instant> readiness_end_time_ = Instant::min();
   bool has_successor_ = false;
   bool is_open_to_peers_ = false;
   std::vector<CoreInput> held_inputs_;

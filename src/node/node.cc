@@ -244,6 +244,7 @@ class RunningNode final : public Node {
   }
 
   ClusterService& GetService() override { return driver_->GetCallTable(); }
+  bool IsKnownToBeReady() const override { return driver_->IsKnownToBeReady(); }
   const Model& GetModel() const override { return *assets_.model; }
   std::shared_ptr<SelectionService> GetSelection() const override { return selection_; }
   std::shared_ptr<Library> GetLibrary() const override { return library_; }

@@ -40,6 +40,7 @@ class Node {
   virtual Result<NodeExit> Run(std::function<bool()> has_open_request) = 0;
 
   virtual ClusterService& GetService() = 0;
+  virtual bool IsKnownToBeReady() const = 0;  // See CoreDriver.
   virtual const Model& GetModel() const = 0;
   virtual std::shared_ptr<SelectionService> GetSelection() const = 0;
   virtual std::shared_ptr<Library> GetLibrary() const = 0;

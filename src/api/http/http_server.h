@@ -77,6 +77,8 @@ struct HttpServerSettings {
   std::shared_ptr<Library> library;       // The routes of matters and files need it.
   std::shared_ptr<SearchService> search;  // The search routes and the file_search tool need it.
   std::shared_ptr<AuditLog> audit_log;    // If it is null, nothing is logged.
+  // If it returns true, /health needs no call of the cluster. It must not block.
+  std::function<bool()> is_known_to_be_ready = [] { return false; };
   std::vector<AdminRoute> admin_routes;
   // For the backup routes. They can block. The argument is the client's IP address.
   std::function<bool(const std::string&)> is_backup_client = [](const auto&) { return false; };

@@ -36,6 +36,10 @@ std::string DescribeMissingNodes(const StatusRead& status) {
 }
 
 RouteResult GetHealth(RequestContext& context) {
+  // A call wakes two more threads of normal priority, each of which can wait for a busy CPU.
+  if (context.services.is_initial_key_registered &&
+      context.services.settings.is_known_to_be_ready())
+    co_return BuildJsonResponse({{"status", "ok"}});
   const ApiResult<StatusRead> status = co_await context.ReadStatus();
   if (!status || !status->is_ready || !context.services.is_initial_key_registered) {
     const std::string cause = status ? DescribeMissingNodes(*status) : "";

@@ -60,7 +60,7 @@ asio::awaitable<ProbeExchange::Sample> ProbeExchange::RunProbe(bool is_sending,
   if (reply_timers_.erase(probe_id) == 0) {
     sample.bit_count = std::max(sample.bit_count, 8.0 * byte_count);
   } else {
-    network_.GetTransport().AbortProbes(partner);
+    network_.GetTransport().AbortProbes(partner, is_sending);
   }
   spdlog::trace("probe {} {}: {} bytes, {:.0f} in all, {:.1f} ms", is_sending ? "to" : "from",
                 partner, byte_count, sample.bit_count / 8, 1000 * sample.elapsed.count());
@@ -100,7 +100,7 @@ asio::awaitable<double> ProbeExchange::RunFlow(bool is_sending, NodeId partner) 
     remove_completed_probes();
   }
   for (const uint64_t probe_id : probe_ids) reply_timers_.erase(probe_id);
-  if (!probe_ids.empty()) network_.GetTransport().AbortProbes(partner);
+  if (!probe_ids.empty()) network_.GetTransport().AbortProbes(partner, is_sending);
   co_return view_.IsReachable(partner) ? rate : 0;
 }
 

@@ -14,11 +14,14 @@ struct MemoryLimit {
   bool operator==(const MemoryLimit&) const = default;
 };
 
-// Returns the physical memory, or the control group's limit if that is lower.
+// Returns the physical memory, or the limit of the control group or container if that is lower.
 MemoryLimit ReadMemoryLimit();
 inline int64_t ReadMemoryLimitBytes() { return ReadMemoryLimit().byte_count; }
 
 // Returns how many processors' time the control group may use; infinity without a quota.
 double ReadProcessorQuota();
+
+// Returns how many processors this process may run on, or its quota, rounded up, if that is lower.
+int CountAvailableProcessors();
 
 }  // namespace seqsplit

@@ -1,19 +1,12 @@
 #pragma once
 
-#include <sched.h>
-
 #include <CLI/App.hpp>
 #include <string>
 
+#include "base/resource_limits.h"
 #include "model/model.h"
 
 namespace seqsplit {
-
-// Returns how many processors this process may run on.
-inline int CountAvailableProcessors() {
-  cpu_set_t processors;
-  return sched_getaffinity(0, sizeof(processors), &processors) == 0 ? CPU_COUNT(&processors) : 1;
-}
 
 // The options of every subcommand that loads a model.
 struct ModelOptions {

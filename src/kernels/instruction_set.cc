@@ -30,7 +30,8 @@ std::vector<Target> DetectTargets() {
         __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl")) {
       targets.push_back({InstructionSet::kAvx512Vnni, &kAvx512VnniKernels});
     }
-    if (unsigned eax = 0, ebx = 0, ecx = 0, edx = 0;
+    if (unsigned max_subleaf = 0, eax = 0, ebx = 0, ecx = 0, edx = 0;
+        __get_cpuid_count(7, 0, &max_subleaf, &ebx, &ecx, &edx) != 0 && max_subleaf >= 1 &&
         __get_cpuid_count(7, 1, &eax, &ebx, &ecx, &edx) != 0 && (eax & bit_AVXVNNI) != 0) {
       targets.push_back({InstructionSet::kAvxVnni, &kAvxVnniKernels});
     }

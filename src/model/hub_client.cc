@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <boost/property_tree/ini_parser.hpp>
 #include <chrono>
 #include <condition_variable>
 #include <cstdlib>
@@ -27,17 +28,38 @@ std::string ReadVariable(std::initializer_list<const char*> names) {
   return "";
 }
 
-std::string ReadToken() {
-  std::string token = ReadVariable({"HF_TOKEN", "HUGGING_FACE_HUB_TOKEN"});
-  if (!token.empty()) return token;
+// The values are those that huggingface_hub takes for true.
+bool ReadFlag(std::initializer_list<const char*> names) {
+  const std::string value = boost::to_upper_copy(ReadVariable(names));
+  return value == "1" || value == "ON" || value == "YES" || value == "TRUE";
+}
+
+std::filesystem::path FindTokenPath() {
   for (const auto& [name, suffix] : {std::pair{"HF_TOKEN_PATH", ""},
                                      {"HF_HOME", "/token"},
                                      {"XDG_CACHE_HOME", "/huggingface/token"},
                                      {"HOME", "/.cache/huggingface/token"}}) {
-    if (const std::string path = ReadVariable({name}); !path.empty())
-      return ReadFile(path + suffix).value_or("");
+    if (const std::string path = ReadVariable({name}); !path.empty()) return path + suffix;
   }
+  return {};
+}
+
+std::string ReadProfileToken(const std::string& profile) try {
+  boost::property_tree::ptree tokens;
+  read_ini((FindTokenPath().parent_path() / "stored_tokens").string(), tokens);
+  return tokens.get<std::string>({"oauth-" + profile + "\nhf_token", '\n'});
+} catch (const boost::property_tree::ptree_error&) {
+  spdlog::warn("HF_PROFILE is {}, which has no stored token, so none is sent", profile);
   return "";
+}
+
+// Follows get_token_to_send of huggingface_hub, which also counts HF_TOKEN as implicit.
+std::string ReadToken() {
+  if (ReadFlag({"HF_HUB_DISABLE_IMPLICIT_TOKEN"})) return "";
+  if (const std::string profile = ReadVariable({"HF_PROFILE"}); !profile.empty())
+    return ReadProfileToken(profile);
+  const std::string token = ReadVariable({"HF_TOKEN", "HUGGING_FACE_HUB_TOKEN"});
+  return token.empty() ? ReadFile(FindTokenPath()).value_or("") : token;
 }
 
 // The hub states the wait after a 429 as `RateLimit: "api";r=0;t=SECONDS`.
@@ -90,10 +112,7 @@ HubSettings ReadHubSettings() {
   if (const char* value = std::getenv("HF_ENDPOINT"); value && *value) settings.endpoint = value;
   if (settings.endpoint.ends_with('/')) settings.endpoint.pop_back();
   settings.token = boost::trim_copy(ReadToken());
-  const std::string offline =
-      boost::to_upper_copy(ReadVariable({"HF_HUB_OFFLINE", "TRANSFORMERS_OFFLINE"}));
-  settings.allows_download =
-      offline != "1" && offline != "ON" && offline != "YES" && offline != "TRUE";
+  settings.allows_download = !ReadFlag({"HF_HUB_OFFLINE", "TRANSFORMERS_OFFLINE"});
   if (const char* value = std::getenv("HF_HUB_DOWNLOAD_TIMEOUT"); value && std::atoi(value) > 0) {
     settings.idle_timeout_seconds = std::atoi(value);
   }

@@ -198,6 +198,27 @@ def test_sends_the_token_only_to_the_hub(hub, expected_hash):
         assert [headers["Authorization"] for _, headers in storage.requests] == [None]
 
 
+@pytest.mark.parametrize(
+    ("variables", "expected_header"),
+    [
+        ({}, "Bearer active"),
+        ({"token": "variable"}, "Bearer variable"),
+        ({"HF_HUB_DISABLE_IMPLICIT_TOKEN": "0"}, "Bearer active"),
+        ({"HF_HUB_DISABLE_IMPLICIT_TOKEN": "1"}, None),
+        ({"HF_HUB_DISABLE_IMPLICIT_TOKEN": "true", "token": "variable"}, None),
+        ({"HF_PROFILE": "ada.work", "token": "variable"}, "Bearer profile"),
+        ({"HF_PROFILE": "unknown", "token": "variable"}, None),
+    ],
+)
+def test_selects_the_token_as_huggingface_hub_does(hub, expected_hash, variables, expected_header):
+    hub.cache_directory.mkdir(parents=True, exist_ok=True)
+    (hub.cache_directory / "token").write_text("active")
+    (hub.cache_directory / "stored_tokens").write_text("[oauth-ada.work]\nhf_token = profile\n\n")
+    hub.token = expected_header and expected_header.removeprefix("Bearer ")
+    assert read_model_hash(hub.start_download(**variables)) == expected_hash
+    assert {headers["Authorization"] for _, headers in hub.requests} == {expected_header}
+
+
 def test_refuses_an_unsupported_model_before_its_weights(hub):
     hub.files["config.json"] = b'{"model_type": "mamba"}'
     assert "model_type mamba is not supported" in read_error(hub.start_download())

@@ -36,6 +36,8 @@ double ReadIdleSeconds() {
   CPU_ZERO(&processors);
   sched_getaffinity(getpid(), sizeof(processors), &processors);
   double tick_count = 0;
+  double total_tick_count = 0;
+  int listed_count = 0;
   std::ifstream file("/proc/stat");
   std::string line;
   std::getline(file, line);
@@ -43,11 +45,14 @@ double ReadIdleSeconds() {
     int processor = 0;
     double idle = 0;
     double io_wait = 0;
-    if (std::sscanf(line.c_str(), "cpu%d %*f %*f %*f %lf %lf", &processor, &idle, &io_wait) == 3 &&
-        CPU_ISSET(processor, &processors)) {
-      tick_count += idle + io_wait;
-    }
+    if (std::sscanf(line.c_str(), "cpu%d %*f %*f %*f %lf %lf", &processor, &idle, &io_wait) != 3)
+      continue;
+    ++listed_count;
+    total_tick_count += idle + io_wait;
+    if (CPU_ISSET(processor, &processors)) tick_count += idle + io_wait;
   }
+  // LXCFS lists only a container's processors, and renumbers them from 0.
+  if (listed_count <= CPU_COUNT(&processors)) tick_count = total_tick_count;
   return tick_count / sysconf(_SC_CLK_TCK);
 }
 

@@ -146,6 +146,7 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
         spdlog::debug("connection to node {}: {}", peer_, failure.what());
       }
       if (connection_) connection_->Close();
+      UpdateSegmentSize();
       has_ended_attempt_ = true;
     }
     DropQueue();
@@ -159,13 +160,30 @@ asio::awaitable<void> ChannelSender::MaintainConnection() {
   }
 }
 
+void ChannelSender::UpdateSegmentSize() {
+  if (IsWorkerId(peer_)) return;  // A worker node dials all of its connections.
+  if (connection_->HasStalled()) {
+    follows_stall_ = state_.small_segment_peers.insert(peer_).second;
+  } else if (!is_connected_ && channel_ == Channel::kControl) {
+    state_.small_segment_peers.erase(peer_);
+  }
+}
+
 asio::awaitable<void> ChannelSender::DialPeer() {
   connection_ =
       std::make_shared<Connection>(asio::ip::tcp::socket(state_.executor), state_.credentials);
   wire::Hello hello;
   hello.set_channel(std::to_underlying(channel_));
   hello.set_follows_loss(has_unreported_loss_);
-  co_await connection_->Dial(address_, peer_, hello);
+  const bool follows_stall = std::exchange(follows_stall_, false);
+  const bool uses_small_segments = state_.small_segment_peers.contains(peer_);
+  co_await connection_->Dial(address_, peer_, hello, uses_small_segments);
+  if (follows_stall && uses_small_segments) {
+    spdlog::warn(
+        "a connection to node {} stalled, but the next one succeeded at once; it uses segments of "
+        "{} bytes, in case the path's MTU is below that of the network interface",
+        peer_, kSmallSegmentBytes);
+  }
   if (connection_->IsOpen()) state_.on_authentication(connection_);
 }
 

@@ -57,6 +57,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
 
   asio::awaitable<void> MaintainConnection();
   asio::awaitable<void> Connect();
+  void UpdateSegmentSize();  // After a connection or a dial has ended.
   asio::awaitable<void> DialPeer();
   asio::awaitable<void> WaitForAdoptedConnection();
   asio::awaitable<void> WriteFrames();
@@ -83,6 +84,7 @@ class ChannelSender : public std::enable_shared_from_this<ChannelSender> {
   int64_t delivered_bytes_ = 0;
   bool is_enabled_ = false;
   bool is_connected_ = false;
+  bool follows_stall_ = false;  // The next dial is the first with small segments.
   bool has_ended_attempt_ = false;
   bool is_stopped_ = false;
   bool has_unreported_loss_ = false;

@@ -46,7 +46,7 @@ Connection::Connection(tcp::socket socket, Credentials& credentials)
 }
 
 asio::awaitable<void> Connection::Dial(std::string address, std::string expected_peer,
-                                       wire::Hello hello) {
+                                       wire::Hello hello, bool uses_small_segments) {
   is_server_ = false;
   const Result<HostPort> target = ParseHostPort(address);
   if (!target) throw RejectionError(target.error().message);
@@ -63,6 +63,7 @@ asio::awaitable<void> Connection::Dial(std::string address, std::string expected
   if (is_closed_) throw std::runtime_error("the connection was closed");
   stream_.next_layer().open(endpoint.protocol());
   ConfigureSendingSocket(GetDescriptor(), static_cast<Channel>(hello.channel()));
+  if (uses_small_segments) UseSmallSegments(GetDescriptor());
   CloseAfter(kConnectTimeout);
   co_await stream_.next_layer().async_connect(endpoint, use_awaitable);
   co_await ShakeHands();
@@ -136,6 +137,7 @@ asio::awaitable<void> Connection::Accept() {
 
 void Connection::Close() {
   is_closed_ = true;
+  if (IsOpen()) has_stalled_ = HasEndedInRetransmission(GetDescriptor());
   boost::system::error_code ignored;
   std::ignore = stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored);
   std::ignore = stream_.next_layer().close(ignored);

@@ -50,7 +50,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Connects and authenticates. `hello` has the channel's fields. An empty `expected_peer` matches
   // any node.
-  asio::awaitable<void> Dial(std::string address, std::string expected_peer, wire::Hello hello);
+  asio::awaitable<void> Dial(std::string address, std::string expected_peer, wire::Hello hello,
+                             bool uses_small_segments = false);
 
   // Authenticates an accepted socket.
   asio::awaitable<void> Accept();
@@ -58,6 +59,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Fails every pending and later operation. Unsent bytes are discarded.
   void Close();
   bool IsOpen() const { return stream_.next_layer().is_open(); }
+
+  // After Close: true if the peer had stopped acknowledging segments.
+  bool HasStalled() const { return has_stalled_; }
 
   // Returns why the current trust rejects the authenticated peer, or an empty string.
   std::string FindRejection() const;
@@ -96,6 +100,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer timeout_timer_;
   bool is_server_ = true;
   bool is_closed_ = false;
+  bool has_stalled_ = false;
   std::string channel_binding_;
   std::string peer_key_fingerprint_;
   wire::Hello peer_hello_;

@@ -17,6 +17,7 @@ using std::chrono::microseconds;
 // From linux/tcp.h of Linux 6.15.
 constexpr int kTcpRtoMaxMs = 44;
 constexpr int kTcpRtoMinUs = 45;
+constexpr int kTcpStateClose = 7;  // TCP_CLOSE of netinet/tcp.h, which conflicts with linux/tcp.h.
 // BBR's window covers this many minimum round trips.
 constexpr int kBbrWindowGain = 2;
 // On a wired link, scheduling delays alone multiply the round trip.
@@ -76,6 +77,17 @@ bool IsMinRoundTripTimeOutdated(microseconds socket_min_round_trip_time,
                                 microseconds recent_min_round_trip_time) {
   return recent_min_round_trip_time >
          kBbrWindowGain * socket_min_round_trip_time + kRoundTripTolerance;
+}
+
+void UseSmallSegments(int descriptor) {
+  SetOption(descriptor, IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);
+}
+
+bool HasEndedInRetransmission(int descriptor) {
+  tcp_info statistics{};
+  socklen_t size = sizeof(statistics);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &statistics, &size);
+  return statistics.tcpi_state == kTcpStateClose && statistics.tcpi_retransmits >= 2;
 }
 
 int64_t CountUnacknowledgedBytes(int descriptor) {

@@ -25,6 +25,15 @@ void RestartCongestionControl(int descriptor, std::chrono::microseconds recent_m
 bool IsMinRoundTripTimeOutdated(std::chrono::microseconds socket_min_round_trip_time,
                                 std::chrono::microseconds recent_min_round_trip_time);
 
+// Fits the 1,280 bytes that every IPv6 path carries, and so the MTU of common tunnels.
+inline constexpr int kSmallSegmentBytes = 1200;
+
+// Limits the segments of both directions to kSmallSegmentBytes. Call it before connecting.
+void UseSmallSegments(int descriptor);
+
+// True if the connection has ended while it was retransmitting one segment repeatedly.
+bool HasEndedInRetransmission(int descriptor);
+
 // Returns the bytes that were written and that the peer has not acknowledged.
 int64_t CountUnacknowledgedBytes(int descriptor);
 

@@ -482,7 +482,8 @@ class TlsTransport final : public Transport {
         const auto connection =
             std::make_shared<Connection>(tcp::socket(state_.executor), state_.credentials);
         try {
-          co_await connection->Dial(sender->GetAddress(), node, hello);
+          co_await connection->Dial(sender->GetAddress(), node, hello,
+                                    state_.small_segment_peers.contains(node));
           if (is_current()) co_await ReceiveChannel(connection, channel);
         } catch (const std::runtime_error& failure) {
           spdlog::debug("reversed channel from node {}: {}", node, failure.what());

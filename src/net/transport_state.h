@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "net/connection.h"
@@ -53,6 +54,10 @@ struct TransportState {
   BackgroundGate receive_gate;
   std::map<std::string, PeerTraffic> traffic;  // Entries are never erased.
   int64_t received_bytes = 0;                  // On all channels but kControl.
+  // The peers that are dialled with small segments. A path whose MTU is below the interface's, and
+  // that sends no ICMP error, stalls a connection but admits the next one at once. An outage does
+  // not, so a failed dial of the control channel removes its peer.
+  std::set<std::string> small_segment_peers;
   std::string last_dial_rejection;
   std::map<std::string, std::chrono::steady_clock::time_point> rejection_log_times;
 };

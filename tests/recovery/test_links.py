@@ -127,3 +127,33 @@ def test_node_follows_a_change_of_its_address(tmp_path):
         finally:
             laptop.kill()
             laptop.wait()
+
+
+def test_node_serves_behind_a_path_that_drops_full_size_packets():
+    with start_testbed("random:tiny", 3, profile_name="wired") as testbed:
+        state = testbed.get_state()
+        for host_name in state.hosts:  # The filter then sees the size of each packet.
+            command = ["ip", "link", "set", "eth0", "gso_max_segs", "1"]
+            subprocess.run(testbed.build_command(command, host_name), check=True)
+        peers = ", ".join(state.hosts[name].address for name in ("node0", "node1"))
+        address = state.hosts["node2"].address
+        rule = "add rule bridge tunnel forward ip length > 1280"
+        script = f"""
+            add table bridge tunnel
+            add chain bridge tunnel forward {{ type filter hook forward priority 0; }}
+            {rule} ip saddr {address} ip daddr {{ {peers} }} drop
+            {rule} ip daddr {address} ip saddr {{ {peers} }} drop
+        """
+        command = state.build_command("switch", [], "nft", "-f", "-")
+        subprocess.run(command, input=script, text=True, check=True)
+        node = get_node(testbed, 2)
+
+        def complete_long_chat():
+            body = {"messages": [{"role": "user", "content": uuid.uuid4().hex * 100}]}
+            body |= {"max_tokens": 8, "deadline_ms": 30000}
+            with node.open_url("/v1/chat/completions", body) as response:
+                return response.status == 200
+
+        wait_until(complete_long_chat, 120)
+        assert all(complete_long_chat() for _ in range(10))
+        assert "the path's MTU" in (testbed.get_cluster_path().parent / "node2.log").read_text()

@@ -14,6 +14,8 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
+#include "api/http/event_stream_filter.h"
+
 namespace seqsplit {
 namespace {
 
@@ -142,7 +144,8 @@ class BeastExchange final : public HttpExchange {
   Awaitable<void> SendEvents(std::string events) override {
     // Disables nginx's response buffer.
     if (sent_status_ == 0) response_header_.set("X-Accel-Buffering", "no");
-    return SendPart("text/event-stream; charset=utf-8", events);
+    if (!event_filter_) event_filter_.emplace(request_);
+    return SendPart("text/event-stream; charset=utf-8", event_filter_->FilterText(events));
   }
 
   Awaitable<void> SendJsonPart(std::string part) override {
@@ -238,6 +241,7 @@ class BeastExchange final : public HttpExchange {
   http::request_parser<http::string_body> parser_;
   HttpRequest request_;
   http::response<http::empty_body> response_header_;
+  std::optional<EventStreamFilter> event_filter_;
   int sent_status_ = 0;
   bool is_chunked_ = false;
   bool ends_with_connection_ = false;

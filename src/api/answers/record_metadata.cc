@@ -53,6 +53,7 @@ std::string EncodeRecordMetadata(const RecordMetadata& metadata) {
                   {"metadata", metadata.user_metadata},
                   {"messages", metadata.messages}};
   if (!metadata.is_stored) encoded["store"] = false;
+  if (metadata.has_full_item_ids) encoded["has_full_item_ids"] = true;
   WriteOptional(encoded, "instructions_location", metadata.instructions_location);
   WriteOptional(encoded, "previous_response_id", metadata.previous_response_id);
   WriteOptional(encoded, "thinking_markers", metadata.thinking_markers);
@@ -105,6 +106,7 @@ RecordMetadata DecodeRecordMetadata(std::string_view text) {
     metadata.file_search_call = encoded.value("file_search_call", "");
     metadata.request_fingerprint = encoded.value("request_fingerprint", "");
     metadata.normalized_fingerprint = encoded.value("normalized_fingerprint", "");
+    metadata.has_full_item_ids = encoded.value("has_full_item_ids", false);
     metadata.requires_structure = encoded.value("requires_structure", false);
     ReadOptional(encoded, "continues_last_message", metadata.continues_last_message);
     metadata.selects_digest = encoded.value("selects_digest", false);

@@ -66,6 +66,8 @@ struct RecordMetadata {
   std::string normalized_fingerprint;
   // The answer must be JSON or a call. False in records of releases up to 0.2.1.
   bool requires_structure = false;
+  // The ID of each item in the Responses API contains the response's. False up to release 0.3.1.
+  bool has_full_item_ids = false;
   // The answer extends the last message. Unset in records of releases 0.1.0 and 0.2.0.
   std::optional<bool> continues_last_message;
   std::optional<int> rotation_count;  // Of the request's key. Unset in releases up to 0.2.4.

@@ -82,13 +82,21 @@ json FormatOutputMessage(const Answer& answer, json parts) {
 
 std::string GetCallItemId(const ToolCall& call) { return "fc_" + call.id; }
 
-json FormatCallItem(const ToolCall& call, std::string_view status) {
-  return {{"id", GetCallItemId(call)}, {"type", "function_call"},     {"call_id", call.id},
-          {"name", call.name},         {"arguments", call.arguments}, {"status", status}};
+// A call's own ID has only a part of its response's ID.
+std::string GetCallItemId(const Answer& answer, int call_index) {
+  if (!answer.GetMetadata().has_full_item_ids)
+    return GetCallItemId(answer.GetToolCalls()[call_index]);
+  return fmt::format("{}_{}", GetItemId(answer, "fc_"), call_index);
+}
+
+json FormatCallItem(const std::string& item_id, const ToolCall& call, std::string_view status) {
+  return {{"id", item_id},     {"type", "function_call"},     {"call_id", call.id},
+          {"name", call.name}, {"arguments", call.arguments}, {"status", status}};
 }
 
 json FormatOutputCall(const Answer& answer, int call_index) {
-  return FormatCallItem(answer.GetToolCalls()[call_index], GetItemStatus(answer, call_index + 1));
+  return FormatCallItem(GetCallItemId(answer, call_index), answer.GetToolCalls()[call_index],
+                        GetItemStatus(answer, call_index + 1));
 }
 
 // Returns false while the tokens after the thinking could start either text or a tool call.
@@ -279,7 +287,8 @@ std::string ResponsesFormat::FormatItemStart(const Answer& answer) {
   };
   if (open_item_.kind == ItemKind::kCall) {
     const ToolCall& call = answer.GetToolCalls()[open_item_.call_index];
-    return format_added_event(FormatCallItem({call.id, call.name}, "in_progress"));
+    return format_added_event(FormatCallItem(GetCallItemId(answer, open_item_.call_index),
+                                             {call.id, call.name}, "in_progress"));
   }
   const bool is_message = open_item_.kind == ItemKind::kMessage;
   const std::string events = format_added_event(
@@ -315,7 +324,7 @@ std::string ResponsesFormat::FormatPartEvent(const Answer& answer, const char* t
                                              std::string_view id_line) {
   data["output_index"] = output_index_;
   if (open_item_.kind == ItemKind::kCall) {
-    data["item_id"] = GetCallItemId(answer.GetToolCalls()[open_item_.call_index]);
+    data["item_id"] = GetCallItemId(answer, open_item_.call_index);
   } else {
     data["item_id"] =
         (open_item_.kind == ItemKind::kMessage ? GetMessageId : GetReasoningId)(answer);
@@ -365,14 +374,37 @@ json FormatInputItems(const Answer& answer) {
       items.push_back(FormatMessage(item_id, message.role, "completed", json::array({part})));
     }
     for (const ToolCall& call : message.tool_calls) {
-      json item = FormatCallItem(call, "completed");
+      json item = FormatCallItem(GetCallItemId(call), call, "completed");
       // An item's ID is the cursor of a page, and a client can use one call ID in each turn.
-      if (!call_ids.insert(call.id).second)
+      if (!call_ids.insert(call.id).second || answer.GetMetadata().has_full_item_ids)
         item["id"] = fmt::format("{}_{}", GetMessageId(answer), items.size());
       items.push_back(std::move(item));
     }
   }
   return items;
+}
+
+std::optional<std::string> FindItemResponseId(std::string_view item_id) {
+  constexpr size_t kDigitCount = 32;
+  const std::string_view digits = item_id.substr(item_id.find('_') + 1).substr(0, kDigitCount);
+  if (digits.size() != kDigitCount || digits.find_first_not_of("0123456789abcdef") != digits.npos)
+    return std::nullopt;
+  return fmt::format("resp_{}", digits);
+}
+
+json FindItem(const Answer& answer, const std::string& item_id) {
+  if (item_id == GetMessageId(answer) && !StartsWithCall(answer))
+    return {{"role", "assistant"}, {"content", answer.GetText()}};
+  if (item_id == GetReasoningId(answer) && HasReasoningItem(answer)) return {{"type", "reasoning"}};
+  if (item_id == GetItemId(answer, "fs_") && !answer.GetMetadata().file_search_call.empty())
+    return {{"type", "file_search_call"}};
+  for (int index = 0; index < std::ssize(answer.GetToolCalls()); ++index) {
+    if (item_id == GetCallItemId(answer, index)) return FormatOutputCall(answer, index);
+  }
+  for (json& item : FormatInputItems(answer)) {
+    if (item["id"] == item_id) return std::move(item);
+  }
+  return nullptr;
 }
 
 }  // namespace seqsplit

@@ -70,4 +70,10 @@ class ResponsesFormat final : public AnswerFormat {
 // lists them.
 nlohmann::json FormatInputItems(const Answer& answer);
 
+// Returns the ID of the only response that can have the item with `item_id`.
+std::optional<std::string> FindItemResponseId(std::string_view item_id);
+
+// Returns the output or input item with `item_id`, without the fields that no prompt has, or null.
+nlohmann::json FindItem(const Answer& answer, const std::string& item_id);
+
 }  // namespace seqsplit

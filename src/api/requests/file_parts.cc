@@ -5,6 +5,7 @@
 #include "api/library/library_access.h"
 #include "api/library/shared_prefix.h"
 #include "api/requests/document_conversion.h"
+#include "api/requests/item_references.h"
 #include "library/file_label.h"
 
 namespace seqsplit {
@@ -186,6 +187,7 @@ Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
   ServiceTier tier;
   size_t file_count = 0;
   bool needs_conversion = false;
+  std::vector<ItemReference> references;
   // Returns whether it has read the body, which it does if no wait has to come first.
   const auto inspect_body = [&]() -> ApiResult<bool> {
     SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
@@ -193,7 +195,8 @@ Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
     const std::vector<FilePart> files = ListFileParts(body);
     file_count = files.size();
     needs_conversion = std::ranges::any_of(files, NeedsConversion);
-    if (tier.is_flex || file_count > 0 || context.body_refusal) return false;
+    if (context.GetRequest().path == "/v1/responses") references = ListItemReferences(body);
+    if (tier.is_flex || file_count > 0 || !references.empty() || context.body_refusal) return false;
     SEQSPLIT_RETURN_IF_ERROR(read_and_free_body(body));
     return true;
   };
@@ -210,12 +213,16 @@ Awaitable<ApiStatus> ParseBodyAndConvertFiles(RequestContext& context,
   if (file_count > 0) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(texts, co_await ConvertAttachedFiles(context, needs_conversion));
   }
+  const ApiStatus reference_status = co_await ResolveItemReferences(context, references);
+  if (!reference_status) co_return reference_status;
   const auto replace_files = [&]() -> ApiStatus {
     SEQSPLIT_ASSIGN_OR_RETURN(json body, context.ParseBody());
     const std::vector<FilePart> files = ListFileParts(body);
     for (size_t index = 0; index < files.size(); ++index) {
       *files[index].part = {{"type", "text"}, {"text", std::move(texts[index])}, {"is_file", true}};
     }
+    for (ItemReference& reference : references)
+      body["input"][reference.input_index] = std::move(reference.item);
     return read_and_free_body(body);
   };
   co_return co_await context.RunOnWorker(replace_files);

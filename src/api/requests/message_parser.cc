@@ -7,7 +7,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxMessageCount = 2048;
 constexpr int kMaxArgumentDepth = 32;
 
 std::string GetRequiredString(RequestFields& fields, std::string_view name) {

@@ -10,6 +10,8 @@
 
 namespace seqsplit {
 
+inline constexpr size_t kMaxMessageCount = 2048;
+
 // Parses `messages` of a chat completion or the array form of a response's `input`. `path` is the
 // parameter's name. The role "developer" becomes "system", and text parts are joined with "\n".
 // Reasoning items are skipped, and function calls join the assistant's message before them.

@@ -255,6 +255,10 @@ class StructureParser {
     }
     const std::string description = function.GetString("description").value_or("");
     const bool is_strict = function.GetBool("strict").value_or(false);
+    function.RequireNeutralValue("defer_loading", json::array({false}));
+    function.RequireNeutralValue("async", json::array({false}));
+    function.RequireNeutralValue("allowed_callers", json::array({json::array({"direct"})}));
+    function.IgnoreFields({"output_schema"});
     ordered_json parameters = {{"type", "object"}, {"properties", ordered_json::object()}};
     if (const json* value = function.GetJson("parameters"); value != nullptr && !value->empty()) {
       parameters = GetDetails(ordered_tool, "function").at("parameters");

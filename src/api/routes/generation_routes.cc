@@ -425,6 +425,7 @@ RouteResult CreateResponse(RequestContext& context) {
       co_await ParseRequest(context, ParseResponsesRequest, &file_search);
   if (!parsed) co_return co_await RepeatStoredAnswer(context, parsed.error(), /*is_chat=*/false);
   GenerationRequest& request = *parsed;
+  request.metadata.has_full_item_ids = true;
   if (const auto& previous_id = request.metadata.previous_response_id) {
     const ApiStatus status = co_await ContinueConversation(context, *previous_id, request);
     if (!status) co_return std::unexpected(status.error());

@@ -30,6 +30,10 @@ constexpr size_t kMaxIdBytes = 256;
 // Its ID is a percent-encoded metadata value, which only the header's limit bounds.
 constexpr std::string_view kConversationPattern = "/v1/records/conversations/{id}";
 constexpr std::string_view kModelPattern = "/v1/models/{id}";  // A model's name has slashes.
+// OpenAI's paths that would otherwise match the route of an ID.
+constexpr std::pair<std::string_view, std::string_view> kUnsupportedPaths[] = {
+    {"/v1/responses/input_tokens", "POST /v1/tokenize counts the tokens of messages."},
+    {"/v1/responses/compact", "Send fewer turns, or ask for a summary of the earlier ones."}};
 
 std::unexpected<ApiError> MakeClientLeftError() {
   return MakeApiError(kClientLeftStatus, "client_left", "");
@@ -364,6 +368,10 @@ ApiResult<const Route*> Router::FindRoute(RequestContext& context) const {
   static const Route kPreflightRoute{"OPTIONS", "*", Access::kPublic, AnswerPreflight};
   const HttpRequest& request = context.GetRequest();
   if (request.method == kPreflightRoute.method) return &kPreflightRoute;
+  for (const auto& [path, remedy] : kUnsupportedPaths) {
+    if (request.path != path) continue;
+    return MakeApiError(404, "unknown_path", fmt::format("{} is not supported. {}", path, remedy));
+  }
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : routes_) {
     const auto ids = MatchNestedPath(route.path_pattern, request.path);

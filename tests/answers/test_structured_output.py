@@ -311,6 +311,30 @@ def test_refused_request_caches_its_tools_for_a_retry(node):
     assert usage["prompt_tokens_details"]["cached_tokens"] > 2800
 
 
+def test_refusal_names_a_changing_system_message_and_starts_no_prefill(start_cluster):
+    node = start_cluster(node_count=2).nodes[0]
+    tools = [{"type": "function", "function": {"name": "f", "description": "Lists. " * 400}}]
+
+    def read_refusal(minute):
+        messages = [{"role": "system", "content": f"It is 09:0{minute}."}, *MESSAGES]
+        body = {"messages": messages, "tools": tools, "max_tokens": 1, "deadline_ms": 1}
+        with node.open_url(CHAT_PATH, body) as response:
+            return json.load(response)["error"]["message"]
+
+    def count_prefills():
+        requests = node.request_json("/v1/cluster")["requests"]
+        return sum(item["kind"] == "prefill" and not item["is_active"] for item in requests)
+
+    assert "cached for a retry" in read_refusal(0)
+    for minute in (1, 2):
+        message = read_refusal(minute)
+        assert "the system message changes" in message and "for a retry" not in message
+    assert "cached for a retry" in read_refusal(2)
+    wait_until(lambda: count_prefills() >= 2)
+    node.complete_chat()
+    assert count_prefills() == 2
+
+
 def test_answer_stays_valid_and_exact_when_its_node_is_lost(start_cluster):
     cluster = start_cluster(model=SLOW_MODEL)
     # Repeated keys make prompt lookup propose tokens.

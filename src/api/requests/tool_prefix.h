@@ -14,7 +14,8 @@ class ToolPrefix {
   explicit ToolPrefix(const GenerationRequest& request);
 
   // If `error` is a refusal for the deadline and the prefix is long, starts its prefill behind all
-  // other work, and says so in the message.
+  // other work, and says so in the message. If this node has recently refused the same tools only
+  // with other system messages, no retry would match, so the message names that cause instead.
   Awaitable<void> CacheAfterRefusal(const RequestContext& context, ApiError& error) const;
 
  private:

@@ -55,6 +55,7 @@ struct ApiServices {
   // Each request that a drain waits for holds a copy.
   const std::shared_ptr<int> open_request_token = std::make_shared<int>();
   ConversationTimes conversation_times;
+  ConversationTimes tool_refusal_times;  // In Unix seconds; see ToolPrefix.
   SchemaTrials schema_trials{settings.schema_trial_command};
   // These two count each body until its prompt is tokenized, and the text of its files.
   SharedQuota large_body_memory_quota{"bytes of large request bodies",

@@ -58,6 +58,9 @@ struct GenerateCall {
   std::vector<TokenRange> document_ranges;
   // If this response is deleted before the new one has a record, the call fails with kNotFound.
   std::string previous_response_id;
+  // Its caller leaves only on purpose, so a started prefill is not completed for a retry.
+  bool ends_with_caller = false;
+  bool is_review_step = false;  // Like a flex request, it is neither on time nor late.
 };
 
 // Streams a stored response from token 0, and continues its generation if it is unfinished. Events:
@@ -75,6 +78,7 @@ struct PrefillCall {
   std::string cache_scope;                  // As in ResponseHeader.
   std::vector<TokenRange> document_ranges;  // As in GenerateCall.
   std::vector<std::string> context_tags;    // As in ResponseHeader.
+  bool ends_with_caller = false;            // As in GenerateCall.
 };
 
 // Creates a record without tokens, for a part of a file. Event: ChangeApplied, once

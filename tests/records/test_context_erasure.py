@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, SLOW_MODEL, build_chat_body, read_events
 from local_cluster import wait_until
+from prefill_support import send_unread_request, wait_for_started_prefill
 
 PREFILL_PATH = "/v1/prefill"
 
@@ -105,11 +106,12 @@ def test_prefill_outlasts_other_deletions(start_cluster):
 
 
 def abandon_request(node, body):
-    """Closes the connection once the prefill has progressed, so the request has no record."""
-    body |= {"stream": True, "include_progress": True, "max_tokens": 1}
-    with node.open_url(CHAT_PATH, body) as response:
-        lines = (line.split() for line in response if line.startswith(b": progress"))
-        assert any(0 < float(words[2]) < 1 for words in lines)
+    """Closes the connection once the prefill has progressed, so the request has no record.
+
+    It is not streamed, so with more than the default deadline its prefill is completed.
+    """
+    with send_unread_request(node, CHAT_PATH, body | {"max_tokens": 1}):
+        wait_for_started_prefill(node)
 
 
 def test_deletion_erases_an_abandoned_follow_up(start_cluster):
@@ -117,9 +119,7 @@ def test_deletion_erases_an_abandoned_follow_up(start_cluster):
     node, content = cluster.nodes[0], build_document("Lease", 30) + "Who pays?"
     response_id = node.complete_chat(content, 1)["id"]
     body = build_longer_conversation(content, clause_count=300)
-    body |= {"stream": True, "include_progress": True, "max_tokens": 1}
-    with node.open_url(CHAT_PATH, body) as response:
-        response.readline()
+    abandon_request(node, body)
     node.request_json(f"/v1/records/{response_id}", method="DELETE")
     wait_until_zero(cluster.nodes, "cache_bytes", 10)
 

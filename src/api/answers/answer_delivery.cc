@@ -301,7 +301,9 @@ class Delivery {
   bool ends_when_opened_ = false;
   Clock::time_point drain_comment_time_;
   std::optional<wire::ResponseHeader> idempotent_header_;
-  RevocationMonitor revocation_monitor_{context_.services.cluster, *context_.access};
+  RevocationMonitor revocation_monitor_{
+      context_.services.cluster, *context_.access,
+      context_.review_step ? context_.review_step->blob_tags : std::vector<std::string>()};
   Clock::time_point comment_time_ = Clock::time_point::max();
   std::optional<PendingCall> pending_call_;
   std::optional<ClientCall> retry_call_;

@@ -8,7 +8,9 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "base/request_memory.h"
+#include "cluster/context_tags.h"
 #include "library/blob_records.h"
+#include "library/object_deletions.h"
 #include "reviews/review_expiry.h"
 #include "reviews/sections.h"
 
@@ -38,6 +40,7 @@ constexpr std::chrono::seconds kCheckpointInterval(5);
 constexpr int kRenewalsPerRetentionPeriod = 16;
 constexpr std::chrono::minutes kMaxRenewalInterval(15);
 constexpr std::chrono::milliseconds kEventInterval(50);
+constexpr std::chrono::milliseconds kDeletionCheckInterval(250);
 
 // Computes one result from the answers that it requests. It must be deterministic.
 using Step = std::function<Result<json>(const AnswerGenerator&)>;
@@ -176,10 +179,32 @@ class ReviewRun {
   Awaitable<void> StoreResultsPeriodically() {
     while (status_ && (!has_all_results_ || !unstored_results_.empty())) {
       const Clock::time_point checkpoint_time = Clock::now() + kCheckpointInterval;
-      while (!has_all_results_ && Clock::now() < checkpoint_time)
+      while (!has_all_results_ && Clock::now() < checkpoint_time) {
         co_await WaitForDelay(kEventInterval);
+        co_await FailIfDeleted();
+      }
       co_await StoreResults();
     }
+  }
+
+  // A step can take minutes, and only its result's write would notice the deletion.
+  Awaitable<void> FailIfDeleted() {
+    if (Clock::now() < deletion_check_time_) co_return;
+    deletion_check_time_ = Clock::now() + kDeletionCheckInterval;
+    const Status status = co_await RunOnLibrary(context_, [&](Library& library) -> Status {
+      const std::string key_prefix =
+          FormatObjectDeletionPrefix({.owner_id = context_.principal.GetRecordOwner(),
+                                      .name = review_.id,
+                                      .purpose = std::string(kReviewPurpose)});
+      const Result<RegistryRead> deletions = library.GetClient().RunCall<RegistryRead>(
+          ReadRegistryCall{.key_prefix = key_prefix, .requires_lease = false});
+      if (!deletions || deletions->entries == earlier_deletions_) return {};
+      // The entries can be those of an earlier review with this ID.
+      SEQSPLIT_RETURN_IF_ERROR(store_.ReadDefinition(kReviewPurpose, review_.id));
+      earlier_deletions_ = deletions->entries;
+      return {};
+    });
+    if (!status && status.error().code == ErrorCode::kNotFound) RecordFailure(status.error());
   }
 
   // A temporary review expires without writes, and one step can outlast the retention period.
@@ -220,10 +245,15 @@ class ReviewRun {
     RecordFailure({500, "data_corrupt", "The stored review is malformed."});
   }
 
-  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request, const ReviewStep& source,
+  Awaitable<ApiResult<json>> RequestCompletion(ModelRequest request, ReviewStep source,
                                                const std::string& step_tag) {
     request["metadata"] = {{"conversation", review_.id}, {"review", review_.id}};
-    if (!step_tag.empty()) request["metadata"]["step_tag"] = step_tag;
+    if (!step_tag.empty()) {
+      request["metadata"]["step_tag"] = step_tag;
+      source.blob_tags.push_back(FormatBlobTag({context_.principal.GetRecordOwner(), step_tag}));
+    }
+    if (source.file)
+      source.blob_tags.push_back(FormatBlobTag({source.file->owner_id, source.file->blob_id}));
     const std::string body = request.dump();
     request = nullptr;
     std::string key = EncodeHex(
@@ -449,7 +479,9 @@ class ReviewRun {
   size_t open_document_count_ = 1;
   ReviewResults unstored_results_;
   Clock::time_point store_time_ = Clock::now();
-  std::string events_;  // Not sent yet.
+  Clock::time_point deletion_check_time_;
+  RegistryEntries earlier_deletions_;  // Of this ID, before the review's creation.
+  std::string events_;                 // Not sent yet.
   const ReviewDocument* current_document_ = nullptr;
   ReviewDocumentText current_text_;
   ApiStatus status_;

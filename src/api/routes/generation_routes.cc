@@ -206,6 +206,9 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
     call.header.set_cache_scope(context.principal.GetCacheScope());
     call.header.set_idempotency_key(GetChoiceKey(idempotency_key, calls.size()));
     call.previous_response_id = context.previous_response_id;
+    call.is_review_step = context.review_step.has_value();
+    // Keep-alive comments prevent a stream's timeouts.
+    call.ends_with_caller = is_streamed || call.is_review_step;
     ApplyKeyDeadline(context, call);
     // A later choice starts after the first one's prefill, and its deadline counts from then.
     call.is_later_choice = !calls.empty();

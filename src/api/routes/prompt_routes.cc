@@ -107,9 +107,12 @@ ApiResult<PrefillCall> PreparePrefix(RequestContext& context, const PromptReques
   SEQSPLIT_RETURN_IF_ERROR(
       CheckContextLength(tokens.size(), 1, services.settings.context_token_limit));
   EncodeSharedPrefix(context, request.messages, request.options);
-  return PrefillCall{tokens, context.principal.GetRecordOwner(), context.principal.GetCacheScope(),
+  return PrefillCall{tokens,
+                     context.principal.GetRecordOwner(),
+                     context.principal.GetCacheScope(),
                      ListCertainDocumentRanges(services.tokenizer, tokens, messages),
-                     BuildContextTags(context, tokens)};
+                     BuildContextTags(context, tokens),
+                     /*ends_with_caller=*/request.is_streamed};
 }
 
 RouteResult TokenizePrompt(RequestContext& context) {
@@ -138,7 +141,8 @@ RouteResult PrefillPrompt(RequestContext& context) {
   context.ReleaseBody();
   const auto strand = co_await boost::asio::this_coro::executor;
   PendingCall pending(strand, context.services.cluster, call);
-  RevocationMonitor revocation_monitor(context.services.cluster, *context.access);
+  RevocationMonitor revocation_monitor(context.services.cluster, *context.access,
+                                       call.context_tags);
   context.has_own_monitor = true;
   Clock::time_point comment_time = Clock::now() + kKeepAliveInterval;
   while (true) {

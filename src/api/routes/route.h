@@ -114,6 +114,7 @@ struct ServiceTier {
 // A request that a review's run sends; see InternalClient.
 struct ReviewStep {
   std::optional<FileInfo> file;  // The stored file whose text, or a part of it, the prompt has.
+  std::vector<std::string> blob_tags;  // The deletion of one of these blobs ends the step.
 };
 
 // An authenticated request whose body has been read.

@@ -26,6 +26,8 @@ export class Attachments {
   #conversions = Promise.resolve(); // A node limits a person's open conversions, so they queue.
   #prefilledContent;
   #prefillController = new AbortController();
+  #prefills = Promise.resolve(); // One that extends the running prefill waits for it.
+  #hasPrefillStarted = false;
 
   /** `onChange` runs when the result of `listDocuments` may have changed. */
   constructor(root, client, onChange) {
@@ -116,33 +118,48 @@ export class Attachments {
    * `cacheableCount` documents are sent.
    */
   async prefillDocuments(documents, cacheableCount = documents.length) {
-    // A node completes every prefill that it has started, so none starts before the last file.
     const isConverting = this.#entries.some((entry) => !entry.document && !entry.error);
     const content = buildMessagePrefix(documents);
     const joinedContent = content.map((part) => part.text ?? part.file_id).join("\n");
-    if (isConverting || joinedContent === this.#prefilledContent) return;
+    if (!joinedContent.startsWith(this.#prefilledContent ?? "")) this.cancelPrefill();
+    if (isConverting || joinedContent === this.#prefilledContent || documents.length === 0) return;
     this.#prefilledContent = joinedContent;
-    this.cancelPrefill();
-    if (documents.length === 0) return;
-    const { signal } = (this.#prefillController = new AbortController());
+    const { signal } = this.#prefillController;
     const messages = [{ role: "user", content: content.slice(0, cacheableCount) }];
     const entries = this.#entries.filter((entry) => documents.includes(entry.document));
     const setStatus = (text) => entries.forEach(({ status }) => (status.textContent = text));
-    const onProgress = (share) => setStatus(`Reading… ${Math.floor(share * 100)}%. You can ask now`);
+    const isCurrent = () => joinedContent === this.#prefilledContent && !signal.aborted;
+    const onProgress = (share) => {
+      this.#hasPrefillStarted ||= share > 0;
+      if (isCurrent()) setStatus(`Reading… ${Math.floor(share * 100)}%. You can ask now`);
+    };
     onProgress(0);
+    const prefill = this.#prefills.then(
+      () => isCurrent() && cacheableCount > 0 && this.client.streamPrefill({ messages, signal, onProgress }),
+    );
+    this.#prefills = prefill.catch(() => {});
     try {
-      if (cacheableCount > 0) await this.client.streamPrefill({ messages, signal, onProgress });
-      setStatus(this.lengthNotices.hasChildNodes() ? "" : "Ready");
+      await prefill;
+      if (isCurrent()) setStatus(this.lengthNotices.hasChildNodes() ? "" : "Ready");
     } catch (error) {
       // The question reports any other failure itself.
-      if (signal.aborted) return;
+      if (!isCurrent()) return;
       setStatus("");
       if (LENGTH_ERROR_CODES.includes(error.code)) this.#showExcessLength();
     }
   }
 
+  /** The nodes stop it, and lose its work. */
   cancelPrefill() {
     this.#prefillController.abort();
+    this.#prefillController = new AbortController();
+    this.#prefilledContent = undefined;
+    this.#hasPrefillStarted = false;
+  }
+
+  /** A started one continues while the conversation is open, for its next question. */
+  cancelUnstartedPrefill() {
+    if (!this.#hasPrefillStarted) this.cancelPrefill();
   }
 
   close() {

@@ -3,6 +3,7 @@
 import { fetchWithBody, findRejectingNode, getSilenceTimeoutMs, monitorNode, selectNode } from "./node_probes.js";
 
 const FAILOVER_CHECK_TIMEOUT_MS = 5000;
+const MAX_READ_SILENCE_MS = 10000;
 const RETRY_DELAY_MS = 250; // Follows each failure but the first since the last event.
 const DELAY_JITTER_SHARE = 0.2;
 const DRAIN_COMMENT = ": draining";
@@ -87,8 +88,11 @@ class Attempt {
   async *readEvents(response, handleComment) {
     this.stopMonitor();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-    for (let partialLine = ""; ; ) {
-      const silenceTimer = setTimeout(() => this.close(), getSilenceTimeoutMs());
+    const startTime = performance.now();
+    for (let partialLine = "", isAnswering = false; ; ) {
+      // Closing the stream discards what the nodes have read, so a long read tolerates a longer silence.
+      const readTimeoutMs = isAnswering ? 0 : Math.min((performance.now() - startTime) / 10, MAX_READ_SILENCE_MS);
+      const silenceTimer = setTimeout(() => this.close(), Math.max(getSilenceTimeoutMs(), readTimeoutMs));
       const { value, done } = await reader.read().finally(() => clearTimeout(silenceTimer));
       if (done) throw new Error("The stream ended early.");
       const lines = (partialLine + value).split("\n");
@@ -100,6 +104,7 @@ class Attempt {
         if (!line.startsWith("data: ")) continue;
         const event = JSON.parse(line.slice(6));
         if (event.error) throw new ApiError(event.error);
+        isAnswering ||= event.type?.startsWith("response.");
         yield event;
       }
     }

@@ -293,7 +293,7 @@ export class Conversation {
     const onEvent = (event) => {
       if (!turn.responseId) {
         this.lastRecordId = turn.responseId = event.response.id;
-        this.attachments.cancelPrefill();
+        this.attachments.cancelUnstartedPrefill();
         this.#matter?.showSharingStatus();
         this.onTurnStored(this);
       }

@@ -146,6 +146,9 @@ function createAttentionNotices(cluster) {
 
 const countQuestions = (totals) => totals.on_time_count + totals.late_count + totals.refused_count;
 
+// A flex request or a review's step has no deadline.
+const isQuestion = (request) => request.kind === "new" && request.first_deadline_ms > 0;
+
 // A retry is timed from the first attempt of its question.
 const getFirstTokenMs = (request) => request.first_token_ms && request.retry_delay_ms + request.first_token_ms;
 
@@ -168,7 +171,7 @@ function renderPersonTotals(totalsByPerson) {
 function createTiles({ nodes, requests, totals }) {
   const offeredCount = countQuestions(totals);
   const firstTokenTimes = requests
-    .filter((request) => request.kind === "new" && request.first_token_ms)
+    .filter((request) => isQuestion(request) && request.first_token_ms)
     .map(getFirstTokenMs)
     .sort((left, right) => left - right);
   const tiles = {
@@ -219,6 +222,7 @@ function createRequestBadge(request) {
   if (request.is_active) return createBadge("info", phase);
   if (request.kind !== "new") return createBadge("info", "Ended");
   if (!request.first_token_ms) return createBadge("info", "Abandoned");
+  if (!isQuestion(request)) return createBadge("info", "Background");
   const isOnTime = getFirstTokenMs(request) <= request.first_deadline_ms;
   return isOnTime ? createBadge("success", "On time") : createBadge("warning", "Late");
 }

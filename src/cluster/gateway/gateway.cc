@@ -38,7 +38,8 @@ void Gateway::HandleGenerateCall(CallId call_id, GenerateCall call) {
 
 void Gateway::HandlePrefillCall(CallId call_id, const PrefillCall& call) {
   if (RefuseIfUnavailable(call_id)) return;
-  GenerateCall generate_call{.document_ranges = call.document_ranges};
+  GenerateCall generate_call{.document_ranges = call.document_ranges,
+                             .ends_with_caller = call.ends_with_caller};
   wire::ResponseHeader& header = generate_call.header;
   header.mutable_prompt_tokens()->Add(call.prompt_tokens.begin(), call.prompt_tokens.end());
   header.set_principal(call.principal);

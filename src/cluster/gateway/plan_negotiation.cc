@@ -36,7 +36,9 @@ PlanNegotiation::PlanNegotiation(SessionContext& context, uint64_t request_numbe
       deadline_(is_speculative ? kSpeculativeDeadline
                                : call.deadline.value_or(call.is_flex ? kFlexDeadline
                                                                      : context.default_deadline)),
-      on_time_limit_(call.has_key_deadline ? context.default_deadline : deadline_),
+      on_time_limit_(call.is_flex || call.is_review_step ? Duration()
+                     : call.has_key_deadline             ? context.default_deadline
+                                                         : deadline_),
       has_default_token_limit_(call.has_default_token_limit) {
   header_.set_is_background(call.is_background);
   request_.set_request_number(request_number);

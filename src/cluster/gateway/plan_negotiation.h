@@ -49,7 +49,7 @@ class PlanNegotiation {
   // These three are durations from the request's last byte.
   Duration GetElapsedTime() const { return context_.GetTime() - start_time_; }
   Duration GetDeadline() const { return deadline_; }
-  // Returns the time after which a first token counts as late.
+  // Returns the time after which a first token counts as late, or 0 if it never does.
   Duration GetOnTimeLimit() const { return on_time_limit_; }
   Duration GetPredictedTime() const { return predicted_time_; }
   Duration GetRemainingTime() const { return deadline_ - GetElapsedTime(); }

@@ -140,12 +140,15 @@ UsageCounts RequestLog::CountOutcome(const Request& request) {
                           : is_late                     ? Outcome::kLate
                                                         : Outcome::kOnTime;
   UsageCounts counts;
-  if (std::exchange(question.outcome, outcome) == Outcome::kRefused) --counts.refused_count;
+  const Outcome previous_outcome = std::exchange(question.outcome, outcome);
+  if (outcome != Outcome::kRefused) counts.prompt_token_count = summary.prompt_token_count();
+  // A flex request or a review's step is no question with a deadline.
+  if (question.deadline == Duration()) return counts;
+  if (previous_outcome == Outcome::kRefused) --counts.refused_count;
   if (outcome == Outcome::kRefused) {
     ++counts.refused_count;
   } else {
     ++(outcome == Outcome::kOnTime ? counts.on_time_count : counts.late_count);
-    counts.prompt_token_count = summary.prompt_token_count();
   }
   return counts;
 }

@@ -15,6 +15,7 @@ ResponseStream::ResponseStream(SessionContext& context, RecordService& records, 
     : context_(context),
       records_(records),
       state_(Admitting{.reports_progress = is_speculative || call.reports_progress,
+                       .ends_with_caller = call.ends_with_caller,
                        .previous_response_id = call.previous_response_id}) {
   if (!is_speculative) records_.PrepareRecord(call.header);
   negotiation_.emplace(context, request_number_, std::move(call), is_speculative);
@@ -329,16 +330,18 @@ void ResponseStream::EndStream(const ClientEvent& last_event) {
 }
 
 // A record that is being opened may turn out to be a background response. A prefill that yields to
-// requests with the default deadline is completed once it has started, so that a retry finds it.
+// requests with the default deadline is completed once it has started, if its caller can have left
+// for a timeout, so that a retry finds it.
 bool ResponseStream::IsNeededWithoutClients() const {
   if (std::holds_alternative<Opening>(state_)) return true;
-  if (std::holds_alternative<Admitting>(state_)) {
+  if (const auto* admitting = std::get_if<Admitting>(&state_)) {
     if (!refusal_message_.empty()) {
       return !context_.GetSelf().is_draining &&
              -negotiation_->GetRemainingTime() <
                  std::max(negotiation_->GetDeadline(), context_.timing.outage_timeout);
     }
-    return negotiation_->GetRequest().work_class() > wire::WORK_CLASS_DEADLINE &&
+    return !admitting->ends_with_caller &&
+           negotiation_->GetRequest().work_class() > wire::WORK_CLASS_DEADLINE &&
            negotiation_->GetRequest().storing_node().empty() && HasJob() &&
            supervisor_->GetJob()->GetProgress().GetCompletedShare() > 0 &&
            negotiation_->GetRemainingTime() > Duration() && !context_.GetSelf().is_draining;

@@ -54,7 +54,8 @@ class ResponseStream {
   // A new request that has no record. With an idempotency key, it gets none during a lookup.
   struct Admitting {
     bool reports_progress = false;
-    std::string previous_response_id;  // As in GenerateCall.
+    bool ends_with_caller = false;  // As in GenerateCall, like the next.
+    std::string previous_response_id;
     double reported_share = 0;
     bool awaits_lookup = false;
     std::optional<std::string>

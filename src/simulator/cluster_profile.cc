@@ -59,6 +59,17 @@ ClusterProfile BuildOfficeProfile(int machine_count) {
   return profile;
 }
 
+void ApplyMeasuredCosts(ClusterProfile& profile) {
+  profile.model_hash = kCompressedLargeModelHash;
+  profile.costs = {.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte,
+                   .attention_time_factor = 4};
+  for (auto& [hardware, link] : profile.nodes) {
+    hardware.operations_per_second = 2.9e12;
+    hardware.memory_bytes_per_second = 82e9;
+    hardware.memory_budget_bytes = int64_t{6000} << 20;
+  }
+}
+
 void ShareOfficeChannel(ClusterProfile& profile) {
   for (auto& [hardware, link] : profile.nodes) {
     hardware.topology.source = ZoneSource::kUnknown;

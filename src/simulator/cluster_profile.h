@@ -3,6 +3,7 @@
 #include <string_view>
 #include <vector>
 
+#include "simulator/fake_executor.h"
 #include "simulator/network.h"
 
 namespace seqsplit::simulator {
@@ -19,6 +20,7 @@ struct ClusterProfile {
   int founder_index = 0;
   Balancing balancing = Balancing::kAuto;
   Timing timing;
+  ExecutorCosts costs;  // Of the storage nodes.
   double min_saving_benefit = kMinSavingBenefit;
   bool starts_workers = true;
   bool keeps_spares = true;
@@ -30,6 +32,10 @@ ClusterProfile DrawClusterProfile(Environment& environment);
 // Returns the first `machine_count` of the office's six 16 GB machines and one more on Wi-Fi, with
 // the large model.
 ClusterProfile BuildOfficeProfile(int machine_count);
+
+// Gives the office the rates and costs that six Zen 4 machines of 19 TOP/s in all had; see
+// journal/due-times.md.
+void ApplyMeasuredCosts(ClusterProfile& profile);
 
 // Puts the office's Wi-Fi machines on one channel of 300 Mbit/s, and makes all zones unknown.
 void ShareOfficeChannel(ClusterProfile& profile);

@@ -1,6 +1,9 @@
 #include "simulator/fake_executor.h"
 
+#include <cmath>
 #include <cstring>
+#include <limits>
+#include <utility>
 
 #include "base/overloaded.h"
 #include "cluster/planner/node_capacity.h"
@@ -12,6 +15,7 @@ namespace {
 
 constexpr Duration kEventDelay = std::chrono::microseconds(50);
 constexpr Duration kStealPeriod = std::chrono::seconds(5);
+constexpr double kMinWorkSeconds = 1e-9;  // A remainder of rounding.
 
 }  // namespace
 
@@ -25,6 +29,7 @@ FakeExecutor::FakeExecutor(Environment& environment, Process& process, int node_
       planner_(GetFakeModel(model_hash)) {}
 
 void FakeExecutor::Submit(ExecutorCommand command) {
+  AdvanceWork();
   std::visit(
       Overloaded{
           [&](StartTask& start) { AddTask(std::move(start)); },
@@ -46,7 +51,7 @@ void FakeExecutor::Submit(ExecutorCommand command) {
             head_servers_.erase(stop.task_id);
           }},
       command);
-  StartSteps();
+  ScheduleWork();
 }
 
 void FakeExecutor::AddTask(StartTask command) {
@@ -114,13 +119,88 @@ void FakeExecutor::FailRandomTask() {
   });
 }
 
-void FakeExecutor::StartSteps() {
-  std::erase_if(tasks_, [](const auto& entry) { return entry.second.HasEnded(); });
-  if (!is_running_layer_) StartLayer();
-  if (!is_running_decode_step_) StartDecodeStep();
+void FakeExecutor::ChargeTransfer(double byte_count) {
+  const double seconds = byte_count * costs_.operations_per_transferred_byte /
+                         (cpu_share_ * hardware_.operations_per_second);
+  for (auto& [task_id, layer] : layers_) {
+    if (layer.speed == 0) continue;
+    layer.seconds += seconds;
+    layer.remaining_seconds += seconds;
+    return;
+  }
+  if (step_) step_->remaining_seconds += seconds;
 }
 
-void FakeExecutor::StartLayer() {
+void FakeExecutor::AdvanceWork() {
+  const Duration now = environment_.GetTime();
+  const double elapsed_seconds = ConvertToSeconds(now - std::exchange(advance_time_, now));
+  const auto complete = [&](Work& work) {
+    work.remaining_seconds -= work.speed * elapsed_seconds;
+    return work.remaining_seconds < kMinWorkSeconds;
+  };
+  std::vector<ExecutorEvent> events;
+  for (auto next = layers_.begin(); next != layers_.end();) {
+    const auto task = tasks_.find(next->first);
+    if (task != tasks_.end() && !complete(next->second)) {
+      ++next;
+      continue;
+    }
+    if (task != tasks_.end())
+      task->second.CompleteLayer(ConvertToDuration(next->second.seconds), events);
+    next = layers_.erase(next);
+  }
+  if (step_ && complete(*step_)) {
+    for (const TaskId task_id : step_->task_ids) {
+      if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
+    }
+    events.emplace_back(DecodeStepCompleted{static_cast<int>(step_->task_ids.size()),
+                                            ConvertToDuration(step_->seconds).count()});
+    step_.reset();
+  }
+  std::erase_if(tasks_, [](const auto& entry) { return entry.second.HasEnded(); });
+  Emit(std::move(events));
+}
+
+void FakeExecutor::ScheduleWork() {
+  if (!step_) step_ = StartStep();
+  for (auto& [task_id, layer] : layers_) layer.speed = 0;
+  double wait_seconds = std::numeric_limits<double>::infinity();
+  if (step_) step_->speed = 1;
+  if (const FakeTask* prefill = SelectPrefill()) {
+    const TaskId task_id = prefill->GetCommand().task_id;
+    if (!layers_.contains(task_id)) layers_[task_id] = StartLayer(*prefill);
+    double decode_share = 0;
+    if (step_) {
+      const bool is_urgent =
+          prefill->GetCommand().range.GetLength() < kLongPrefillRowCount ||
+          std::ranges::any_of(
+              tasks_,
+              [](const auto& entry) {
+                return entry.second.GetCommand().is_urgent && !entry.second.IsDecoding();
+              });
+      const double seconds = step_->shared_seconds;
+      decode_share = std::max(std::min(GetMaxDecodeShare(is_urgent), seconds / kTargetStepSeconds),
+                              std::min(kMaxSlowDecodeShare, seconds / kMaxStepIntervalSeconds));
+      step_->speed = std::min(1.0, decode_share * step_->seconds / seconds);
+    }
+    Work& layer = layers_.at(task_id);
+    layer.speed = 1 - decode_share;
+    wait_seconds = layer.remaining_seconds / layer.speed;
+  }
+  if (step_) wait_seconds = std::min(wait_seconds, step_->remaining_seconds / step_->speed);
+  if (std::isinf(wait_seconds)) return;
+  const Duration wake_time = environment_.GetTime() + ConvertToDuration(wait_seconds);
+  if (wake_time >= wake_time_) return;
+  wake_time_ = wake_time;
+  process_.Schedule(wake_time - environment_.GetTime(), [this, wake_time] {
+    if (wake_time != wake_time_) return;
+    wake_time_ = Duration::max();
+    AdvanceWork();
+    ScheduleWork();
+  });
+}
+
+FakeTask* FakeExecutor::SelectPrefill() {
   FakeTask* next = nullptr;
   const auto get_rank = [](FakeTask& task) {
     return std::pair(task.GetCommand().priority, task.GetCommand().range.begin);
@@ -129,63 +209,38 @@ void FakeExecutor::StartLayer() {
     if (paused_task_ids_.contains(task_id)) continue;
     if (task.CanCompleteLayer() && (!next || get_rank(task) < get_rank(*next))) next = &task;
   }
-  if (next == nullptr) return;
-  const TokenRange range = next->GetCommand().range;
-  const double seconds =
-      planner_.CountOperations(next->GetPlan(), range) *
-      planner_.ComputeOperationShares(next->GetPlan(), range).GetLayerShare(next->GetLayer()) /
-      hardware_.operations_per_second;
-  const Duration time = ScaleTime(Duration(static_cast<int64_t>(seconds * 1e6)),
-                                  RandomPurpose::kPrefillLayer, range.begin, next->GetLayer());
-  is_running_layer_ = true;
-  has_urgent_prefill_ =
-      range.GetLength() < kLongPrefillRowCount ||
-      std::ranges::any_of(
-          tasks_,
-          [](const auto& entry) {
-            return entry.second.GetCommand().is_urgent && !entry.second.IsDecoding();
-          });
-  const double share =
-      is_running_decode_step_ ? 1 - ComputeDecodeShare(step_seconds_, has_urgent_prefill_) : 1;
-  process_.Schedule(ConvertToDuration(ConvertToSeconds(time) / share),
-                    [this, time, task_id = next->GetCommand().task_id] {
-                      is_running_layer_ = false;
-                      std::vector<ExecutorEvent> events;
-                      if (tasks_.contains(task_id)) tasks_.at(task_id).CompleteLayer(time, events);
-                      Emit(std::move(events));
-                      StartSteps();
-                    });
+  return next;
 }
 
-void FakeExecutor::StartDecodeStep() {
-  std::vector<TaskId> batch;
+FakeExecutor::Work FakeExecutor::StartLayer(const FakeTask& task) const {
+  const TokenRange range = task.GetCommand().range;
+  const double operation_count =
+      planner_.CountOperations(task.GetPlan(), range) *
+      planner_.ComputeOperationShares(task.GetPlan(), range).GetLayerShare(task.GetLayer());
+  const double seconds = ScaleSeconds(operation_count / hardware_.operations_per_second,
+                                      RandomPurpose::kPrefillLayer, range.begin, task.GetLayer());
+  return {seconds, seconds};
+}
+
+std::optional<FakeExecutor::Step> FakeExecutor::StartStep() {
+  Step step;
   int64_t context_token_count = 0;
   for (auto& [task_id, task] : tasks_) {
     if (!task.IsDecoding() || paused_task_ids_.contains(task_id)) continue;
-    batch.push_back(task_id);
+    step.task_ids.push_back(task_id);
     context_token_count += task.GetCommand().range.end;
   }
-  if (batch.empty()) return;
-  const int session_count = static_cast<int>(batch.size());
-  const Duration time =
-      ScaleTime(planner_.PredictDecodeStepTime(hardware_, session_count, context_token_count),
-                RandomPurpose::kDecodeStep, decode_step_count_++);
-  is_running_decode_step_ = true;
-  step_seconds_ = ConvertToSeconds(time);
-  const double interval_seconds =
-      is_running_layer_ ? ComputeStepIntervalSeconds(step_seconds_, has_urgent_prefill_)
-                        : step_seconds_;
-  process_.Schedule(ConvertToDuration(interval_seconds),
-                    [this, time, session_count, batch = std::move(batch)] {
-                      is_running_decode_step_ = false;
-                      std::vector<ExecutorEvent> events;
-                      for (const TaskId task_id : batch) {
-                        if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
-                      }
-                      events.emplace_back(DecodeStepCompleted{session_count, time.count()});
-                      Emit(std::move(events));
-                      StartSteps();
-                    });
+  if (step.task_ids.empty()) return std::nullopt;
+  const auto predict_seconds = [&](int session_count, int64_t token_count) {
+    return ConvertToSeconds(planner_.PredictDecodeStepTime(hardware_, session_count, token_count));
+  };
+  const double seconds = predict_seconds(
+      static_cast<int>(step.task_ids.size()),
+      std::llround(costs_.attention_time_factor * static_cast<double>(context_token_count)));
+  step.seconds = step.remaining_seconds =
+      ScaleSeconds(seconds, RandomPurpose::kDecodeStep, decode_step_count_++);
+  step.shared_seconds = step.seconds - 0.5 * std::min(step.seconds, predict_seconds(1, 0));
+  return step;
 }
 
 // The delay lets events cross a StopTask, as they do between threads.
@@ -202,16 +257,16 @@ void FakeExecutor::Emit(std::vector<ExecutorEvent> events) {
   });
 }
 
-Duration FakeExecutor::ScaleTime(Duration time, RandomPurpose purpose, int position,
-                                 int layer) const {
+double FakeExecutor::ScaleSeconds(double seconds, RandomPurpose purpose, int position,
+                                  int layer) const {
+  const Duration time = ConvertToDuration(seconds);
   RandomStream stream = environment_.CreateStream(purpose, node_index_, position, layer);
   const bool has_steal_time = environment_
                                   .CreateStream(RandomPurpose::kStealTime, node_index_,
                                                 environment_.GetTime() / kStealPeriod)
                                   .DrawPercent(steal_percent_);
   const double share = cpu_share_ * (has_steal_time ? share_during_steal_ : 1);
-  return std::chrono::duration_cast<Duration>(stream.DrawDuration(time * 9 / 10, time * 12 / 10) /
-                                              share);
+  return ConvertToSeconds(stream.DrawDuration(time * 9 / 10, time * 12 / 10)) / share;
 }
 
 }  // namespace seqsplit::simulator

@@ -2,7 +2,9 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "cluster/planner.h"
 #include "simulator/fake_task.h"
@@ -10,9 +12,16 @@
 
 namespace seqsplit::simulator {
 
-// Runs FakeTasks with the timing of the planner's cost model: one prefill layer at a time, by
-// priority, and batched decode steps that share the CPU with it. A task that fails by itself is a
-// violation.
+// The costs of real machines that the planner's cost model omits or only estimates.
+struct ExecutorCosts {
+  double operations_per_transferred_byte = 0;
+  // The time of a step's attention, relative to the time that reading its caches takes.
+  double attention_time_factor = 1;
+};
+
+// Runs FakeTasks with the timing of the planner's cost model: one prefill at a time, by priority
+// and with preemption, and batched decode steps that share the CPU with it. A task that fails by
+// itself is a violation.
 class FakeExecutor {
  public:
   using EventHandler = std::function<void(ExecutorEvent)>;
@@ -21,6 +30,10 @@ class FakeExecutor {
                std::string_view model_hash, EventHandler handler);
 
   void Submit(ExecutorCommand command);
+
+  void SetCosts(const ExecutorCosts& costs) { costs_ = costs; }
+  // Delays the running layer, or else the running step, by the CPU time of a transfer.
+  void ChargeTransfer(double byte_count);
 
   void SetCpuShare(double cpu_share) { cpu_share_ = cpu_share; }
   // In `percent` percent of all periods of 5 s, the machine runs at `share` of its speed.
@@ -38,15 +51,30 @@ class FakeExecutor {
   size_t CountTasks() const { return tasks_.size() + head_servers_.size(); }
 
  private:
+  // A layer or a step that has started.
+  struct Work {
+    double seconds = 0;  // On all threads.
+    double remaining_seconds = 0;
+    double speed = 0;  // The seconds of it that are completed in one second.
+  };
+  struct Step : Work {
+    std::vector<TaskId> task_ids;
+    double shared_seconds = 0;  // See EstimateSharedStepSeconds.
+  };
+
   void AddTask(StartTask command);
   void Import(const ImportChunk& chunk);
   void ReportIfReady(TaskId server_id);
   void AnswerHeadQuery(const ImportHeadMessage& message);
-  void StartSteps();
-  void StartLayer();
-  void StartDecodeStep();
+  // Completes the work of the time since the previous call.
+  void AdvanceWork();
+  // Divides the CPU until the next layer or step ends.
+  void ScheduleWork();
+  FakeTask* SelectPrefill();
+  Work StartLayer(const FakeTask& task) const;
+  std::optional<Step> StartStep();
   void Emit(std::vector<ExecutorEvent> events);
-  Duration ScaleTime(Duration time, RandomPurpose purpose, int position, int layer = 0) const;
+  double ScaleSeconds(double seconds, RandomPurpose purpose, int position, int layer = 0) const;
 
   Environment& environment_;
   Process& process_;
@@ -54,6 +82,7 @@ class FakeExecutor {
   NodeView hardware_;
   EventHandler handler_;
   Planner planner_;
+  ExecutorCosts costs_;
   double cpu_share_ = 1;
   int steal_percent_ = 0;
   double share_during_steal_ = 1;
@@ -61,11 +90,11 @@ class FakeExecutor {
   std::map<TaskId, FakeTask> tasks_;
   std::set<TaskId> paused_task_ids_;
   std::map<TaskId, ImportedContext> head_servers_;
-  double step_seconds_ = 0;          // Of the latest decode step.
-  bool has_urgent_prefill_ = false;  // During the latest layer.
+  std::map<TaskId, Work> layers_;
+  std::optional<Step> step_;
+  Duration advance_time_{0};
+  Duration wake_time_ = Duration::max();
   bool allows_failures_ = false;
-  bool is_running_layer_ = false;
-  bool is_running_decode_step_ = false;
 };
 
 }  // namespace seqsplit::simulator

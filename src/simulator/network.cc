@@ -84,6 +84,8 @@ void Network::SendNextQueued(int sender) {
   host.is_sending = !queue.empty();
   if (queue.empty()) return;
   const Duration transmission_time = ReserveLinks(queue.front());
+  for (const int end : {sender, queue.front().receiver})
+    transfer_handler_(end, CountBits(queue.front()) / 8);
   Propagate(std::move(queue.front()), transmission_time);
   queue.pop_front();
   environment_.Schedule(transmission_time, [this, sender] { SendNextQueued(sender); });

@@ -30,6 +30,8 @@ class Network {
 
   using SendObserver = std::function<void(int sender, int receiver, const wire::SessionMessage&)>;
 
+  using TransferHandler = std::function<void(int host, double byte_count)>;
+
   // An attachment takes the time of `attachment_scale` times its size.
   // The hosts from `node_count` on are worker nodes, which do not connect to each other.
   Network(Environment& environment, int node_count, int worker_count, int attachment_scale,
@@ -43,6 +45,10 @@ class Network {
   // `observer` gets each session message when its sender queues it, even if it is then lost. A
   // relayed one has its original sender.
   void AddSendObserver(SendObserver observer) { observers_.push_back(std::move(observer)); }
+
+  // `handler` gets the size of each bulk or background message, for its sender and for its
+  // receiver.
+  void SetTransferHandler(TransferHandler handler) { transfer_handler_ = std::move(handler); }
 
   void Send(int sender, OutgoingMessage message);
   void CancelTransfer(int sender, uint64_t transfer_id);
@@ -112,6 +118,7 @@ class Network {
   int node_count_;
   int attachment_scale_;
   InputHandler handler_;
+  TransferHandler transfer_handler_ = [](int, double) {};
   std::vector<SendObserver> observers_;
   std::deque<Host> hosts_;
   std::map<LinkId, Duration> link_free_times_;

@@ -31,6 +31,10 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
     network_.SetLink(index, nodes_[index].ordinary_link);
     network_.SetTopology(index, nodes_[index].hardware.topology);
   }
+  network_.SetTransferHandler([this](int index, double byte_count) {
+    if (index < CountNodes() && nodes_[index].executor)
+      nodes_[index].executor->ChargeTransfer(byte_count);
+  });
   const SimulatedNode& founder = nodes_[profile_.founder_index];
   founder.disk->SaveState(BuildFounderState(GetNodeId(profile_.founder_index),
                                             founder.hardware.machine_id, /*random_id=*/1));
@@ -48,6 +52,7 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterProfile prof
 CoreSettings SimulatedCluster::BuildSettings(int index, const SimulatedNode& node,
                                              uint64_t random_seed) {
   CoreSettings settings{.planner = GetFakeModel(profile_.model_hash), .random_seed = random_seed};
+  settings.planner.operations_per_transferred_byte = profile_.costs.operations_per_transferred_byte;
   settings.balancing = profile_.balancing;
   settings.timing = profile_.timing;
   settings.min_saving_benefit = profile_.min_saving_benefit;
@@ -85,6 +90,7 @@ void SimulatedCluster::Start(int index) {
   node.executor = std::make_unique<FakeExecutor>(
       environment_, *node.process, index, node.hardware, profile_.model_hash,
       [this, index](ExecutorEvent event) { HandleInput(index, std::move(event)); });
+  node.executor->SetCosts(profile_.costs);
   StoreSnapshot snapshot = node.disk->Attach(*node.process, [this, index](StoreEvent event) {
     // The summary of a key's vote is released too, but its store never had a copy.
     if (event.summary && event.summary->is_released() && event.summary->released_length() > 0)

@@ -36,6 +36,10 @@ void MessageTrace::AddMessage(const NodeId& sender, const NodeId& receiver,
     const Job& job = jobs_.at(message.job_release().job_id());
     if (receiver == job.owner)
       AddLine(job.principal, fmt::format("job_release job={}", job.number));
+  } else if (const auto& summary = message.request_summary(); summary.first_token_us() > 0) {
+    roles_[summary.principal()].prediction_ratio =
+        static_cast<double>(summary.first_token_us()) /
+        static_cast<double>(summary.predicted_first_token_us());
   } else if (message.has_holdings_query()) {
     // The repetition in an audit has no principal.
     AddLine(response_principals_[message.holdings_query().response_id()], "holdings_query");

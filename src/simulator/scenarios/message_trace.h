@@ -20,6 +20,7 @@ class MessageTrace {
     std::map<int, NodeId> task_nodes;  // By first position.
     NodeId owner;                      // The sender of the latest token.
     NodeId ready_standby;
+    double prediction_ratio = 0;  // The time to its latest first token, over the predicted one.
   };
 
   void AddMessage(const NodeId& sender, const NodeId& receiver,

@@ -54,6 +54,9 @@ ClusterProfile BuildProfile(const Command& command) {
       node.hardware.topology.source =
           zones == "ignored" ? ZoneSource::kMeasured : ZoneSource::kConfigured;
   }
+  if (command.GetInteger("has_measured_costs", 0) != 0) ApplyMeasuredCosts(profile);
+  profile.costs.attention_time_factor =
+      command.GetNumber("attention_factor", profile.costs.attention_time_factor);
   profile.keeps_spares = command.GetInteger("keeps_spares", 1) != 0;
   if (command.GetInteger("is_compressed", 0) != 0) profile.model_hash = kCompressedLargeModelHash;
   if (command.GetInteger("has_coarse_summary", 0) != 0) profile.model_hash = kCoarseLargeModelHash;
@@ -153,6 +156,7 @@ class ScenarioRunner {
     const std::string name =
         question_index == 0 ? command.name : fmt::format("{}_{}", command.name, question_index);
     GenerateCall call{.deadline = ConvertToDuration(command.GetNumber("deadline_s", 4))};
+    call.elapsed = ConvertToDuration(command.GetNumber("elapsed_s", 0));
     call.is_flex = command.GetInteger("is_flex", 0) != 0;
     wire::ResponseHeader& header = call.header;
     header.set_principal(command.GetText("principal", command.name));

@@ -7,6 +7,8 @@
 //                  [is_compressed=0]          By default, plans for over 8,000 tokens are lossless.
 //                  [has_coarse_summary=0]     With 1, plans have clusters and a coarse summary.
 //                  [shares_channel=0]         With 1, the Wi-Fi machines are on one channel.
+//                  [has_measured_costs=0]     See ApplyMeasuredCosts.
+//                  [attention_factor=]        See ExecutorCosts.
 //                  [zones=configured|ignored] By default, a survey measures them.
 //   cluster firm [machines=5] [lent=64] [uplink_mbit=1000] ...  See BuildFirmProfile.
 //                  [keeps_spares=1]          With 0, a session has only one standby.
@@ -18,6 +20,7 @@
 //                [questions=1]                Another question follows each answer or refusal.
 //                [store=1]                    With 0, its spans are never saved to disk.
 //                [is_flex=0]
+//                [elapsed_s=0]                The time of its upload and its selection.
 //                [selects_passages=0]         With 1, it reads 25%, 12% or 8% of its tokens.
 //   prefill NAME ...                          The same document without a question. With
 //                                             is_stored=1, its gateway stores the context.

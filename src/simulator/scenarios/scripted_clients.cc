@@ -8,6 +8,13 @@ namespace {
 // A client gives up on a silent node after this time.
 constexpr Duration kFailoverDelay = std::chrono::milliseconds(750);
 
+constexpr double kMaxPredictionError = 0.15;
+
+double FindMedian(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values.empty() ? 0 : values[values.size() / 2];
+}
+
 std::string DescribeError(const Error& error) {
   switch (error.code) {
     case ErrorCode::kBusy:
@@ -26,7 +33,9 @@ std::string DescribeError(const Error& error) {
 }  // namespace
 
 void ScriptedClients::StartClient(const std::string& name, int gateway, ClientCall call) {
-  clients_[name] = {.call = std::move(call), .start_time = environment_.GetTime()};
+  const auto* generation = std::get_if<GenerateCall>(&call);
+  const Duration elapsed_time = generation != nullptr ? generation->elapsed : Duration();
+  clients_[name] = {.call = std::move(call), .start_time = environment_.GetTime() - elapsed_time};
   StartCall(name, gateway);
 }
 
@@ -116,6 +125,9 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     metrics[metric] = std::max(metrics[metric], ConvertToSeconds(time));
   };
   std::set<std::string> response_ids;
+  std::vector<double> first_token_seconds;
+  std::vector<double> prompt_token_counts;
+  std::vector<double> prediction_ratios;
   for (const auto& [name, client] : clients_) {
     if (!name.starts_with(prefix) || !client.is_measured) continue;
     const bool is_streaming = client.token_count > 0 && !client.has_ended;
@@ -135,6 +147,11 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     raise_metric("pause_s", client.longest_pause);
     if (is_streaming) raise_metric("pause_s", environment_.GetTime() - client.last_token_time);
     raise_metric("first_token_s", first_token_delay.value_or(Duration()));
+    if (first_token_delay) {
+      first_token_seconds.push_back(ConvertToSeconds(*first_token_delay));
+      prompt_token_counts.push_back(client.header->prompt_tokens_size());
+      if (roles.prediction_ratio > 0) prediction_ratios.push_back(roles.prediction_ratio);
+    }
     metrics["streaming"] += is_streaming;
     metrics["with_standby"] += is_streaming && !roles.ready_standby.empty();
     metrics["on_laptop"] += is_streaming && roles.owner == GetNodeId(cluster_.CountNodes());
@@ -147,6 +164,11 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     if (client.header) response_ids.insert(client.header->response_id());
   }
   metrics["responses"] = static_cast<double>(response_ids.size());
+  metrics["median_first_token_s"] = FindMedian(first_token_seconds);
+  metrics["median_prompt_tokens"] = FindMedian(prompt_token_counts);
+  metrics["median_prediction_ratio"] = FindMedian(prediction_ratios);
+  metrics["mispredicted"] = static_cast<double>(std::ranges::count_if(
+      prediction_ratios, [](double ratio) { return std::abs(ratio - 1) > kMaxPredictionError; }));
   return metrics;
 }
 

@@ -125,6 +125,7 @@ void Membership::HandleMessage(const NodeId& sender, const wire::MembershipMessa
   if (peer.report.weights_digest() != report_.weights_digest()) UpdateOwnView();
   CopyReport(peer.report, report_, view_.nodes[sender]);
   view_.nodes[sender].unix_s = message.unix_s();
+  context_.NoteScheduleTime(Duration(message.schedule_time_us()));
   UpdateReachability(sender, peer);
   if (needs_reply) SendHeartbeat(sender, peer);
 }
@@ -181,6 +182,8 @@ void Membership::SetWorkerLoad(const WorkerLoad& load) {
                           load.prefill_backlog.count() > report_.prefill_backlog_us();
   report_.set_decode_time_factor(load.decode_time_factor);
   report_.set_prefill_backlog_us(load.prefill_backlog.count());
+  report_.set_yielding_backlog_us(load.yielding_backlog.count());
+  report_.set_has_starved_streams(load.has_starved_streams);
   report_.set_generating_session_count(load.generating_session_count);
   report_.set_generating_context_token_count(load.generating_context_token_count);
   report_.set_memory_reserved_bytes(load.memory_reserved_bytes);
@@ -342,6 +345,7 @@ void Membership::SendHeartbeat(const NodeId& node, Peer& peer) {
   }
   message.set_sent_us(context_.now.time_since_epoch().count());
   message.set_unix_s(context_.unix_ms / 1000);
+  message.set_schedule_time_us(context_.GetScheduleTime().count());
   message.set_echoed_sent_us(peer.sent_us);
   message.set_echoed_incarnation(peer.report.incarnation());
   message.set_echo_delay_us((context_.now - peer.heartbeat_arrival_time).count());

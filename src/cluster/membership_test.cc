@@ -94,6 +94,15 @@ TEST_F(MembershipTest, SuspectsASilentNodeBeforeItIsUnreachable) {
   EXPECT_FALSE(GetView("a").IsSuspected("b"));
 }
 
+TEST_F(MembershipTest, NewNodeAdoptsTheScheduleClockWithoutMovingIt) {
+  StartCluster();
+  StartNode("e", {"a"});
+  nodes_["e"].context.schedule_clock_origin = nodes_["e"].context.now;
+  RunFor(milliseconds(500));
+  EXPECT_EQ(nodes_["a"].context.GetScheduleTime(), milliseconds(1000));
+  EXPECT_GE(nodes_["e"].context.GetScheduleTime(), milliseconds(1000) - kTickInterval);
+}
+
 TEST_F(MembershipTest, OnlyTheBestSupportedWeightsCompute) {
   const auto start_node = [&](const NodeId& id, uint64_t digest, bool has_converted_weights) {
     StartNode(id, {"a"}, [&](MembershipSettings& settings) {

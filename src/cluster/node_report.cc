@@ -54,6 +54,8 @@ void CopyReport(const wire::NodeReport& report, const wire::NodeReport& own_repo
   view.topology.unreachable_peers = {report.unreachable_peers().begin(),
                                      report.unreachable_peers().end()};
   view.prefill_backlog = Duration(report.prefill_backlog_us());
+  view.yielding_backlog = Duration(report.yielding_backlog_us());
+  view.has_starved_streams = report.has_starved_streams();
   view.generating_session_count = report.generating_session_count();
   view.generating_context_token_count = report.generating_context_token_count();
   view.memory_budget_bytes = report.memory_budget_bytes();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -65,6 +66,15 @@ struct CoreContext {
   Instant now;
   int64_t unix_ms = 0;  // Can jump. Only retention and display use it.
   Outbox outbox;
+  Instant schedule_clock_origin = now;
+
+  // The schedule clock orders due times, and decides nothing else. It runs with the monotonic
+  // clock, and jumps forward to that of any peer.
+  Duration GetScheduleTime() const { return now - schedule_clock_origin; }
+  void NoteScheduleTime(Duration time) {
+    constexpr Duration kMaxTime(int64_t{1} << 49);  // ValidateMessage allows twice as much.
+    schedule_clock_origin -= std::max(std::min(time, kMaxTime) - GetScheduleTime(), Duration());
+  }
 };
 
 }  // namespace seqsplit

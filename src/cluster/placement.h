@@ -55,7 +55,7 @@ struct Placement {
   // The owner's cache as it is reserved now, and when the answer reaches its limit.
   int64_t cache_bytes = 0;
   int64_t final_cache_bytes = 0;
-  // While a node has a task of an urgent placement, decode gets a smaller share of its threads.
+  // See PrefillUrgency::kUrgent.
   bool is_urgent = false;
   // Both are true except for a stage of a rebuild; see Planner::PlaceRebuildStage.
   bool last_task_generates = true;

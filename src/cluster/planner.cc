@@ -65,9 +65,10 @@ Status CheckComputeNodes(std::span<const NodeCapacity> nodes) {
 
 // Streams slow down before requests are refused. A request that takes over half of its deadline
 // leaves no time for another like it, and one that takes twice the deadline is refused anyway.
+// Urgency at most halves the time.
 bool ShouldBeUrgent(const ClusterView& view, const Proposal& proposal, Duration deadline) {
   const Duration time = proposal.predicted_first_token_time;
-  return time > deadline / 2 && time < 2 * deadline &&
+  return time > deadline / 2 && time < 2 * std::min<Duration>(deadline, kMaxStreamYieldTime) &&
          std::ranges::any_of(std::views::values(view.nodes), &NodeView::generating_session_count);
 }
 
@@ -100,10 +101,11 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
     refusal.error().is_step_unpermitted = true;
     return refusal;
   }
-  const bool is_urgent = request.is_urgent || HasShortTasks(view, token_count);
+  const PrefillUrgency urgency =
+      ClassifyPrefill(request.is_background, request.is_urgent || HasShortTasks(view, token_count));
   const auto list_nodes = [&](const ClusterView& source) {
     std::vector<NodeCapacity> nodes = ListNodeCapacities(
-        source, request.excluded_nodes, models_->decode_model, token_count, is_urgent);
+        source, request.excluded_nodes, models_->decode_model, token_count, urgency);
     for (NodeCapacity& node : nodes) {
       // The node reached its measured link rate, as over loopback, with at most all its compute.
       node.operations_per_transferred_byte =
@@ -122,12 +124,13 @@ std::expected<Proposal, Refusal> Planner::ProposePlan(const ClusterView& view,
       deadline_seconds /
       std::max(kMinMarginFactor, kErrorMarginFactor * request.prediction_error_factor));
   std::optional<Proposal> proposal = SearchPlans(settings_, *models_, nodes, request, time_limit);
-  if (proposal && !is_urgent && ShouldBeUrgent(view, *proposal, request.deadline)) {
+  if (proposal && urgency == PrefillUrgency::kOrdinary &&
+      ShouldBeUrgent(view, *proposal, request.deadline)) {
     NewRequest urgent_request = request;
     urgent_request.is_urgent = true;
     return ProposePlan(view, urgent_request);
   }
-  if (proposal) proposal->placement.is_urgent = is_urgent;
+  if (proposal) proposal->placement.is_urgent = urgency == PrefillUrgency::kUrgent;
   if (proposal && proposal->predicted_first_token_time <= time_limit) return *std::move(proposal);
 
   ClusterView idle_view = view;
@@ -206,8 +209,9 @@ Result<Placement> Planner::PlaceResponse(const ClusterView& view,
     return MakeError(ErrorCode::kInvalidArgument, "token_count is {}, but the plan has {} tokens",
                      request.token_count, prompt_token_count);
   }
-  std::vector<NodeCapacity> nodes = ListNodeCapacities(
-      view, request.excluded_nodes, models_->decode_model, request.token_count, /*is_urgent=*/true);
+  std::vector<NodeCapacity> nodes =
+      ListNodeCapacities(view, request.excluded_nodes, models_->decode_model, request.token_count,
+                         PrefillUrgency::kUrgent);
   SEQSPLIT_RETURN_IF_ERROR(CheckComputeNodes(nodes));
   const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   // An admitted response continues even if its stream will be slow.
@@ -250,7 +254,7 @@ Result<Placement> Planner::PlaceRebuildStage(const ClusterView& view,
                                              const PlacementRequest& request) const {
   std::vector<NodeCapacity> nodes =
       ListNodeCapacities(view, request.excluded_nodes, models_->decode_model, request.token_count,
-                         /*is_urgent=*/false);
+                         PrefillUrgency::kOrdinary);
   SEQSPLIT_RETURN_IF_ERROR(CheckComputeNodes(nodes));
   const std::set<NodeId> slow_nodes = view.ListSlowLinkNodes();
   for (NodeCapacity& node : nodes) {
@@ -278,7 +282,7 @@ int Planner::FindContextLimit(ClusterView view, bool counts_workers) const {
   const PlannerModels lossless_models{{models_->options.front()}, models_->decode_model};
   const auto has_plan = [&](int token_count) {
     const std::vector<NodeCapacity> nodes =
-        ListNodeCapacities(view, {}, models_->decode_model, token_count, /*is_urgent=*/false);
+        ListNodeCapacities(view, {}, models_->decode_model, token_count, PrefillUrgency::kOrdinary);
     // A prompt token needs more memory than an answer token, and two answer tokens need a standby.
     const NewRequest request{.prompt_token_count = token_count, .max_answer_token_count = 2};
     return SearchPlans(settings_, lossless_models, nodes, request, Duration{0}).has_value();
@@ -319,6 +323,16 @@ Duration Planner::PredictDecodeStepTime(const NodeView& node, int session_count,
                                         int64_t context_token_count) const {
   return ConvertToDuration(
       models_->decode_model.PredictStepSeconds(node, session_count, context_token_count));
+}
+
+double Planner::PredictDecodeShare(const NodeView& node, PrefillUrgency urgency) const {
+  return ComputeDecodeShare(models_->decode_model.PredictDemand(node), urgency);
+}
+
+Duration Planner::PredictStepInterval(const NodeView& node, PrefillUrgency urgency) const {
+  const StepDemand demand = models_->decode_model.PredictDemand(node);
+  if (demand.step_seconds == 0) return {};
+  return ConvertToDuration(demand.step_seconds / ComputeDecodeShare(demand, urgency));
 }
 
 }  // namespace seqsplit

@@ -10,6 +10,7 @@
 #include "cluster/planner/operation_shares.h"
 #include "cluster/view.h"
 #include "plan/calibration.h"
+#include "plan/decode_share.h"
 #include "plan/model_shape.h"
 #include "plan/plan.h"
 
@@ -52,6 +53,7 @@ struct NewRequest {
   double accuracy_floor = 0;   // Applies if it is above that of PlannerSettings.
   std::string selection_step;  // Set if the prompt is selected from a longer one.
   bool is_urgent = false;      // Otherwise the planner decides; see Placement::is_urgent.
+  bool is_background = false;  // Nobody awaits it, so streams hardly yield to it.
   // The positions of documents, which may become Plan::seven_bit_ranges, in ascending order.
   std::vector<TokenRange> document_ranges;
   NodeId required_owner;  // Unless it is empty, this node gets the last task.
@@ -148,6 +150,11 @@ class Planner {
   // Returns the time of one decode step on `node` with these totals over its sessions.
   Duration PredictDecodeStepTime(const NodeView& node, int session_count,
                                  int64_t context_token_count) const;
+
+  // Return the share of the CPU that the streams of `node` take beside a prefill, and the time
+  // between their steps.
+  double PredictDecodeShare(const NodeView& node, PrefillUrgency urgency) const;
+  Duration PredictStepInterval(const NodeView& node, PrefillUrgency urgency) const;
 
   const PlannerSettings& GetSettings() const { return settings_; }
 

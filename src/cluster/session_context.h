@@ -32,8 +32,7 @@ struct SessionContext {
   Duration retention_period{0};  // Unless it is 0, no unused span is kept for longer.
   Timing timing;
   double min_saving_benefit = kMinSavingBenefit;
-  bool keeps_spares = true;          // Only a simulation of the loss of every copy clears it.
-  int64_t last_admission_order = 0;  // A Lamport clock, which request leases carry.
+  bool keeps_spares = true;  // Only a simulation of the loss of every copy clears it.
   // True if this node's catalog has the deletion of the record or the purge of the principal.
   std::function<bool(const std::string& response_id, const std::string& principal)> is_deleted =
       [](const std::string&, const std::string&) { return false; };
@@ -59,12 +58,11 @@ struct SessionContext {
   const NodeView& GetSelf() const { return view.nodes.at(view.self); }
   uint64_t CreateId() { return ++last_id; }
 
-  void NoteAdmissionOrder(int64_t order) {
-    last_admission_order = std::max(last_admission_order, order);
-  }
-  // The step differs between nodes, so that their concurrent orders do too.
-  int64_t CreateAdmissionOrder() {
-    return last_admission_order += 1 + static_cast<uint16_t>(CreateId());
+  // Returns the time after `delay` on the schedule clock. It advances that, so that no two jobs
+  // tie.
+  Duration CreateDueTime(Duration delay) {
+    core.NoteScheduleTime(core.GetScheduleTime() + Duration(1));
+    return core.GetScheduleTime() + delay;
   }
 
   // Queues an empty message. The reference is valid until the next message is queued.

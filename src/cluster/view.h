@@ -93,13 +93,16 @@ struct NodeView {
   NodeTopology topology;
 
   // Its reservations.
-  Duration prefill_backlog{0};  // Until its granted prefills that have a deadline are complete.
+  Duration prefill_backlog{0};       // The work that a request with the default deadline waits for.
+  Duration yielding_backlog{0};      // Its other prefills, except those of flex requests.
+  bool has_starved_streams = false;  // Its streams yield to no further prefill; see YieldBudget.
   int generating_session_count = 0;
   int64_t generating_context_token_count = 0;  // Summed over those sessions.
   int64_t memory_budget_bytes = 0;
   int64_t memory_reserved_bytes = 0;  // By tasks and pinned context; evictable cache is excluded.
   SessionMemory session_memory;
 
+  Duration GetTotalBacklog() const { return prefill_backlog + yielding_backlog; }
   bool AcceptsTasks() const { return is_reachable && can_compute && !is_draining; }
   double GetLinkRate() const { return std::min(send_bits_per_second, receive_bits_per_second); }
   double GetZoneRate(const Zone& zone) const {
@@ -178,6 +181,8 @@ struct WorkerLoad {
   PrefillSample latest_prefill;  // Empty before the first.
   double decode_time_factor = 1;
   Duration prefill_backlog{0};
+  Duration yielding_backlog{0};
+  bool has_starved_streams = false;
   int generating_session_count = 0;
   int64_t generating_context_token_count = 0;
   int64_t memory_reserved_bytes = 0;

@@ -41,7 +41,7 @@ nlohmann::json FormatViewJson(const ClusterView& view) {
                      {"unreachable_peers", node.topology.unreachable_peers},
                      {"slow_prefill_count", node.slow_prefill_count},
                      {"round_trip_ms", static_cast<double>(node.round_trip_time.count()) / 1e3},
-                     {"prefill_backlog_ms", node.prefill_backlog.count() / 1000},
+                     {"prefill_backlog_ms", node.GetTotalBacklog().count() / 1000},
                      {"generating_session_count", node.generating_session_count},
                      {"memory_budget_bytes", node.memory_budget_bytes},
                      {"memory_reserved_bytes", node.memory_reserved_bytes}});

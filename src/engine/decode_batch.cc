@@ -5,8 +5,9 @@
 
 namespace seqsplit {
 
-void DecodeBatch::AddTask(std::shared_ptr<SequenceTask> task) {
+void DecodeBatch::AddTask(std::shared_ptr<SequenceTask> task, bool is_background) {
   const TaskId task_id = task->GetId();
+  if (!is_background) schedule_.AddStream(task_id, ExecutorClock::now());
   tasks_[task_id] = std::move(task);
 }
 
@@ -21,10 +22,12 @@ void DecodeBatch::RemoveTask(TaskId task_id) {
   // A step that includes the task must not wait for its head server.
   if (SequenceTask* task = WakeTask(task_id)) task->Delegate({});
   tasks_.erase(task_id);
+  schedule_.RemoveStream(task_id);
 }
 
 void DecodeBatch::EndTasks(const Status& status) {
   step_.reset();
+  schedule_ = {};
   while (!tasks_.empty()) {
     const TaskId task_id = tasks_.extract(tasks_.begin()).key();
     emit_event_(TaskEnded{task_id, status});
@@ -42,8 +45,18 @@ ExecutorClock::time_point DecodeBatch::GetWakeTime() const {
   return wake_time;
 }
 
-double DecodeBatch::GetStepProgress() const {
-  return step_ && step_->pass ? step_->pass->GetCompletedShare() : 0;
+StepDemand DecodeBatch::EstimateDemand(ExecutorClock::time_point now) const {
+  // The first stages say too little about a step's time.
+  constexpr double kMinMeasuredProgress = 0.1;
+  StepDemand demand = {.step_seconds = last_step_seconds_};
+  if (step_ && step_->pass) {
+    demand.progress = step_->pass->GetCompletedShare();
+    const double seconds =
+        std::chrono::duration<double>(step_->thread_time).count() / runtime_.pool.GetThreadCount();
+    demand.step_seconds =
+        std::max(demand.step_seconds, seconds / std::max(demand.progress, kMinMeasuredProgress));
+  }
+  return schedule_.AddDueTimes(demand, now);
 }
 
 void DecodeBatch::SetDraftSettings(DraftSettings settings) {
@@ -62,8 +75,15 @@ void DecodeBatch::AssignDraftModel() {
 void DecodeBatch::StartStep() {
   AssignDraftModel();
   step_ = std::make_unique<Step>();
+  const auto now = ExecutorClock::now();
+  const bool has_runnable_reader = std::ranges::any_of(tasks_, [&](const auto& entry) {
+    return schedule_.HasReader(entry.first) && !paused_task_ids_.contains(entry.first);
+  });
   for (const auto& [task_id, task] : tasks_) {
-    if (paused_task_ids_.contains(task_id)) continue;
+    if (paused_task_ids_.contains(task_id) ||
+        (has_runnable_reader && !schedule_.JoinsStep(task_id, now)))
+      continue;
+    step_->includes_background |= !schedule_.HasReader(task_id);
     task->StartProposal(max_proposed_count_);
     step_->tasks.push_back(task);
     step_->proposers.push_back(&task->GetProposer());
@@ -101,9 +121,10 @@ std::optional<ExecutorClock::duration> DecodeBatch::RunStage(double thread_count
   if (progress == Progress::kDone) {
     for (const auto& task : step.tasks) {
       if (!tasks_.contains(task->GetId())) continue;
-      task->CompleteDecodeStep();
+      schedule_.RecordTokens(task->GetId(), task->CompleteDecodeStep(), ExecutorClock::now());
       if (task->HasMoreTokens()) continue;
       tasks_.erase(task->GetId());
+      schedule_.RemoveStream(task->GetId());
       emit_event_(TaskEnded{task->GetId(), {}});
     }
   }
@@ -124,6 +145,8 @@ void DecodeBatch::ReportStep(const Step& step) {
   const auto mean_thread_time = step.thread_time / runtime_.pool.GetThreadCount();
   const int session_count = std::ssize(step.tasks);
   const double seconds = std::chrono::duration<double>(mean_thread_time).count();
+  last_step_seconds_ = seconds;
+  schedule_.RecordStep(seconds, step.includes_background, ExecutorClock::now());
   was_last_step_exclusive_ = mean_thread_time == step.pass_time;
   const double plain_seconds = speculator_.RecordStep({session_count, step.proposed_count, seconds},
                                                       !was_last_step_exclusive_);

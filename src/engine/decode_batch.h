@@ -9,6 +9,7 @@
 
 #include "engine/sequence_task.h"
 #include "engine/speculator.h"
+#include "plan/stream_schedule.h"
 
 namespace seqsplit {
 
@@ -22,7 +23,7 @@ class DecodeBatch {
   bool IsEmpty() const { return tasks_.empty(); }
 
   // The task joins the next step.
-  void AddTask(std::shared_ptr<SequenceTask> task);
+  void AddTask(std::shared_ptr<SequenceTask> task, bool is_background);
 
   // Returns the task, or null. A blocked step polls its tasks again.
   SequenceTask* WakeTask(TaskId task_id);
@@ -41,8 +42,9 @@ class DecodeBatch {
   // Returns from when RunStage can continue without a command, or the maximum.
   ExecutorClock::time_point GetWakeTime() const;
 
-  // Returns the completed fraction of the next step.
-  double GetStepProgress() const;
+  const StreamSchedule& GetSchedule() const { return schedule_; }
+  // Describes the next step, by the times of its completed stages and of the previous step.
+  StepDemand EstimateDemand(ExecutorClock::time_point now) const;
 
   int GetSessionCount() const { return static_cast<int>(tasks_.size()); }
   // Of the next step. Its proposed tokens count once it has started.
@@ -63,6 +65,7 @@ class DecodeBatch {
     ExecutorClock::duration pass_time{};
     ExecutorClock::duration thread_time{};  // The pass's sum over threads.
     int proposed_count = 0;
+    bool includes_background = false;
     bool is_blocked = false;
   };
 
@@ -77,8 +80,10 @@ class DecodeBatch {
   Speculator speculator_{runtime_};
   std::map<TaskId, std::shared_ptr<SequenceTask>> tasks_;
   std::set<TaskId> paused_task_ids_;
+  StreamSchedule schedule_;
   std::unique_ptr<Step> step_;
-  DecodeStepCompleted last_exclusive_step_;  // The last one that had every thread.
+  double last_step_seconds_ = kTargetStepSeconds;  // As StepDemand::step_seconds.
+  DecodeStepCompleted last_exclusive_step_;        // The last one that had every thread.
   bool was_last_step_exclusive_ = true;
 };
 

@@ -209,7 +209,7 @@ void SequenceTask::VerifyProposal() {
   }
 }
 
-void SequenceTask::CompleteDecodeStep() {
+int SequenceTask::CompleteDecodeStep() {
   if (step_tree_.HasBranches()) step_tree_.CommitPath(accepted_node_index_);
   for (wire::Token& token : new_tokens_) {
     const int row_end = std::ssize(tokens_);
@@ -219,6 +219,7 @@ void SequenceTask::CompleteDecodeStep() {
       EmitChunk({ContextKind::kRows, {row_end - kBlockTokenCount, row_end}}, layer);
     }
   }
+  return static_cast<int>(new_tokens_.size());
 }
 
 void SequenceTask::EmitChunk(const ContextSpan& span, int layer) {

@@ -49,7 +49,7 @@ class SequenceTask : public ExecutorTask {
   PassSequence StartDecodeStep(std::span<const ProposedToken> proposal);
   // May run on any pool thread, for different positions at once.
   void AcceptLogits(int position, std::span<const float> logits);
-  void CompleteDecodeStep();
+  int CompleteDecodeStep();  // Returns the number of new tokens.
 
  private:
   Resumable RunPrefill();

@@ -39,7 +39,7 @@ struct StartTask {
   // The runnable prefill with the lowest (priority, range.begin) runs. Preemption takes a few
   // milliseconds.
   int64_t priority = 0;
-  bool is_urgent = false;  // Lowers the share of decode until its prefill ends; see decode_share.h.
+  bool is_background = false;  // Nobody awaits its prefill or its tokens; see decode_share.h.
 };
 
 // Provides one layer of a span. Chunks arrive in any order. Blocks that the task does not require
@@ -68,6 +68,12 @@ struct StopTask {
 
 // Replaces the set of tasks that get no CPU time. They keep their memory and accept chunks.
 struct SetPausedTasks {
+  std::set<TaskId> task_ids;
+};
+
+// Replaces the set of tasks whose prefills are PrefillUrgency::kUrgent. While one of them has not
+// ended its prefill, so are the prefills that run ahead of it or during its waits.
+struct SetUrgentTasks {
   std::set<TaskId> task_ids;
 };
 
@@ -106,7 +112,7 @@ struct ImportHeadMessage {
 
 using ExecutorCommand =
     std::variant<StartTask, ImportChunk, KeepDecodedContext, StopTask, SetPausedTasks,
-                 StartHeadServer, DelegateHeads, ImportHeadMessage>;
+                 SetUrgentTasks, StartHeadServer, DelegateHeads, ImportHeadMessage>;
 
 // One layer of an output span. Each span's layers are emitted in ascending order.
 struct ChunkProduced {

@@ -33,9 +33,9 @@ TaskScheduler::TaskScheduler(const Model& model, int thread_count, int max_propo
 
 template <typename Task>
 void TaskScheduler::AddTask(TaskId task_id, Result<std::shared_ptr<Task>> task, int64_t priority,
-                            TokenRange range, bool is_urgent) {
+                            TokenRange range, bool is_background) {
   if (task) {
-    entries_[task_id] = {*std::move(task), priority, range, is_urgent};
+    entries_[task_id] = {*std::move(task), priority, range, is_background};
   } else {
     EndTask(task_id, std::unexpected(task.error()));
   }
@@ -67,44 +67,46 @@ void TaskScheduler::EndTask(TaskId task_id, const Status& status) {
 }
 
 void TaskScheduler::HandleCommand(ExecutorCommand command) {
-  std::visit(Overloaded{[&](StartTask& start) {
-                          AddTask(start.task_id, SequenceTask::Create(runtime_, start, emit_event_),
-                                  start.priority, start.range, start.is_urgent);
-                        },
-                        [&](StartHeadServer& start) {
-                          AddTask(start.task_id, HeadServer::Create(runtime_, start, emit_event_),
-                                  start.priority, {start.begin, runtime_.shape.max_position_count});
-                        },
-                        [&](ImportChunk& chunk) {
-                          UpdateTask(chunk.task_id,
-                                     [&](ExecutorTask& task) { return task.AcceptChunk(chunk); });
-                        },
-                        [&](ImportHeadMessage& message) {
-                          UpdateTask(message.task_id, [&](ExecutorTask& task) {
-                            return task.AcceptHeadMessage(message.bytes);
-                          });
-                        },
-                        [&](DelegateHeads& heads) {
-                          UpdateTask(heads.task_id, [&](ExecutorTask& task) {
-                            if (auto* sequence = dynamic_cast<SequenceTask*>(&task))
-                              sequence->Delegate(heads);
-                            return Status();
-                          });
-                        },
-                        [&](KeepDecodedContext& keep) {
-                          UpdateTask(keep.task_id, [&](ExecutorTask& task) {
-                            if (auto* sequence = dynamic_cast<SequenceTask*>(&task))
-                              sequence->SetDecodedContextKept(keep.is_kept);
-                            return Status();
-                          });
-                        },
-                        [&](SetPausedTasks& paused) {
-                          PauseBackgroundDecode();
-                          decode_batch_.SetPausedTaskIds(paused.task_ids);
-                          paused_task_ids_ = std::move(paused.task_ids);
-                        },
-                        [&](StopTask& stop) { RemoveTask(stop.task_id); }},
-             command);
+  std::visit(
+      Overloaded{[&](StartTask& start) {
+                   AddTask(start.task_id, SequenceTask::Create(runtime_, start, emit_event_),
+                           start.priority, start.range, start.is_background);
+                 },
+                 [&](StartHeadServer& start) {
+                   AddTask(start.task_id, HeadServer::Create(runtime_, start, emit_event_),
+                           start.priority, {start.begin, runtime_.shape.max_position_count});
+                 },
+                 [&](ImportChunk& chunk) {
+                   UpdateTask(chunk.task_id,
+                              [&](ExecutorTask& task) { return task.AcceptChunk(chunk); });
+                 },
+                 [&](ImportHeadMessage& message) {
+                   UpdateTask(message.task_id, [&](ExecutorTask& task) {
+                     return task.AcceptHeadMessage(message.bytes);
+                   });
+                 },
+                 [&](DelegateHeads& heads) {
+                   UpdateTask(heads.task_id, [&](ExecutorTask& task) {
+                     if (auto* sequence = dynamic_cast<SequenceTask*>(&task))
+                       sequence->Delegate(heads);
+                     return Status();
+                   });
+                 },
+                 [&](KeepDecodedContext& keep) {
+                   UpdateTask(keep.task_id, [&](ExecutorTask& task) {
+                     if (auto* sequence = dynamic_cast<SequenceTask*>(&task))
+                       sequence->SetDecodedContextKept(keep.is_kept);
+                     return Status();
+                   });
+                 },
+                 [&](SetPausedTasks& paused) {
+                   PauseBackgroundDecode();
+                   decode_batch_.SetPausedTaskIds(paused.task_ids);
+                   paused_task_ids_ = std::move(paused.task_ids);
+                 },
+                 [&](SetUrgentTasks& urgent) { urgent_task_ids_ = std::move(urgent.task_ids); },
+                 [&](StopTask& stop) { RemoveTask(stop.task_id); }},
+      command);
 }
 
 void TaskScheduler::SetDraftSettings(DraftSettings settings) {
@@ -126,6 +128,12 @@ ExecutorClock::time_point TaskScheduler::GetWakeTime() const {
   return std::min(GetEntryWakeTime(), decode_batch_.GetWakeTime());
 }
 
+bool TaskScheduler::HasUrgentPrefill() const {
+  return std::ranges::any_of(urgent_task_ids_, [&](TaskId task_id) {
+    return entries_.contains(task_id) && !paused_task_ids_.contains(task_id);
+  });
+}
+
 bool TaskScheduler::RunNextStage() {
   std::pair<const TaskId, Entry>* next = nullptr;
   for (auto& candidate : entries_) {
@@ -134,7 +142,11 @@ bool TaskScheduler::RunNextStage() {
     if (entry.is_blocked && ExecutorClock::now() < entry.task->GetWakeTime()) continue;
     if (next == nullptr || entry.GetOrder() < next->second.GetOrder()) next = &candidate;
   }
-  if (next == nullptr) PauseBackgroundDecode();
+  if (next == nullptr) {
+    PauseBackgroundDecode();
+  } else {
+    prefill_urgency_ = ClassifyPrefill(next->second.is_background, HasUrgentPrefill());
+  }
   // Read before the status, so that no pass is resumed after it has failed in the background.
   const bool has_background_decode = runtime_.pool.HasBackgroundTask();
   if (const Status status = GetMemoryStatus(); !status) {
@@ -151,17 +163,14 @@ bool TaskScheduler::RunNextStage() {
     decode_yield_time_ = ExecutorClock::time_point::max();
     if (ExecutorClock::now() < decode_batch_.GetWakeTime()) return false;
     // A drafted step has many rows, which would delay an urgent prefill once its chunks arrive.
-    RunDecodeStage(pool_thread_count,
-                   std::ranges::none_of(std::views::values(entries_), &Entry::is_urgent));
+    RunDecodeStage(pool_thread_count, !HasUrgentPrefill());
     return true;
   }
 
   prefill_row_count_ = next->second.range.GetLength();
-  has_urgent_prefill_ = prefill_row_count_ < kLongPrefillRowCount ||
-                        std::ranges::any_of(std::views::values(entries_), &Entry::is_urgent);
   const DecodeGrant grant = has_background_decode ? DecodeGrant() : GrantDecodeThreads();
   if (grant.thread_count == pool_thread_count) {
-    RunDecodeStage(pool_thread_count);
+    RunDecodeStage(pool_thread_count, /*allows_drafting=*/grant.is_time_slice);
     return true;
   }
   if (grant.thread_count > 0) {
@@ -183,27 +192,33 @@ void TaskScheduler::RunPrefillStage(TaskId task_id, Entry& entry) {
   if (!dynamic_cast<SequenceTask&>(*entry.task).HasMoreTokens()) return EndTask(task_id, {});
   PauseBackgroundDecode();
   if (decode_batch_.IsEmpty()) throttle_.RecordFirstToken(ExecutorClock::now());
-  decode_batch_.AddTask(std::static_pointer_cast<SequenceTask>(entry.task));
+  decode_batch_.AddTask(std::static_pointer_cast<SequenceTask>(entry.task), entry.is_background);
   entries_.erase(task_id);
 }
 
 TaskScheduler::DecodeGrant TaskScheduler::GrantDecodeThreads() {
   const auto now = ExecutorClock::now();
   const int thread_count = runtime_.pool.GetThreadCount();
-  const double progress = decode_batch_.GetStepProgress();
-  const double max_share = GetMaxDecodeShare(has_urgent_prefill_);
   DecodeGrant grant = {{.retry_time = decode_batch_.GetWakeTime()}};
   if (now < grant.retry_time) {
     throttle_.EndGrant();
-  } else if (CanInterleaveDecode(runtime_.shape, thread_count) &&
-             prefill_row_count_ >= kBlockTokenCount &&
-             decode_batch_.GetSessionCount() <= kMaxInterleavedSessionCount) {
-    grant = {throttle_.GrantThreads(
-                 now, progress, kInterleavedShareFactor * max_share,
-                 thread_count * EstimateInterleavedShare(decode_batch_.GetRowCount())),
-             true};
   } else {
-    grant = {throttle_.GrantThreads(now, progress, max_share)};
+    const PrefillUrgency urgency = decode_batch_.GetSchedule().AdjustUrgency(prefill_urgency_);
+    StepDemand demand = decode_batch_.EstimateDemand(now);
+    demand.is_interleaved = CanInterleaveDecode(runtime_.shape, thread_count) &&
+                            prefill_row_count_ >= kBlockTokenCount &&
+                            decode_batch_.GetSessionCount() <= kMaxInterleavedSessionCount;
+    const double share = ComputeDecodeShare(demand, urgency);
+    if (urgency == PrefillUrgency::kBackground) {
+      grant = {throttle_.GrantTimeSlice(now, share), false, true};
+    } else if (demand.is_interleaved) {
+      grant = {
+          throttle_.GrantThreads(
+              now, share, thread_count * EstimateInterleavedShare(decode_batch_.GetRowCount())),
+          true};
+    } else {
+      grant = {throttle_.GrantThreads(now, share)};
+    }
   }
   decode_yield_time_ = grant.thread_count > 0 ? ExecutorClock::time_point::max() : grant.retry_time;
   return grant;
@@ -217,7 +232,8 @@ void TaskScheduler::RunDecodeStage(double thread_cost, bool allows_drafting) {
 
 void TaskScheduler::RunBackgroundDecode(DecodeGrant grant) {
   ThreadPool& pool = runtime_.pool;
-  while (grant.thread_count > 0 && !should_pause_decode_ && GetMemoryStatus()) {
+  while (grant.thread_count > 0 && !grant.is_time_slice && !should_pause_decode_ &&
+         GetMemoryStatus()) {
     if (grant.thread_count == pool.GetThreadCount()) {
       // The scheduler's own thread follows when the prefill yields.
       decode_yield_time_ = ExecutorClock::time_point();
@@ -228,6 +244,8 @@ void TaskScheduler::RunBackgroundDecode(DecodeGrant grant) {
     RunDecodeStage(grant.thread_cost);
     grant = GrantDecodeThreads();
   }
+  // A time slice runs on the scheduler's own thread.
+  if (grant.is_time_slice) decode_yield_time_ = ExecutorClock::time_point();
 }
 
 void TaskScheduler::PauseBackgroundDecode() {

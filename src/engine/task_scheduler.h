@@ -31,7 +31,7 @@ class TaskScheduler {
 
   // For the thread that calls RunNextStage. Otherwise each short prefill that has more rows than
   // any before it would allocate and fault in new buffers.
-  void PopulateThreadMemory() { PopulateLayerScratch(runtime_, kLongPrefillRowCount); }
+  void PopulateThreadMemory() { PopulateLayerScratch(runtime_, kPopulatedRowCount); }
 
   // Thread-safe.
   Status GetMemoryStatus() const { return runtime_.integrity.GetStatus(); }
@@ -46,12 +46,14 @@ class TaskScheduler {
   ExecutorClock::time_point GetWakeTime() const;
 
  private:
+  static constexpr int kPopulatedRowCount = 576;
+
   // A task that is not in the decode batch.
   struct Entry {
     std::shared_ptr<ExecutorTask> task;
     int64_t priority = 0;
     TokenRange range;
-    bool is_urgent = false;
+    bool is_background = false;
     bool is_blocked = false;
 
     auto GetOrder() const { return std::pair(priority, range.begin); }
@@ -59,16 +61,18 @@ class TaskScheduler {
 
   template <typename Task>
   void AddTask(TaskId task_id, Result<std::shared_ptr<Task>> task, int64_t priority,
-               TokenRange range, bool is_urgent = false);
+               TokenRange range, bool is_background = false);
   // Calls `handler` with the task, if it exists, and ends the task if that fails.
   void UpdateTask(TaskId task_id, const std::function<Status(ExecutorTask&)>& handler);
   void RemoveTask(TaskId task_id);
   void EndTask(TaskId task_id, const Status& status);
   ExecutorClock::time_point GetEntryWakeTime() const;
+  bool HasUrgentPrefill() const;
   void RunPrefillStage(TaskId task_id, Entry& entry);
 
   struct DecodeGrant : DecodeThrottle::Grant {
     bool is_interleaved = false;
+    bool is_time_slice = false;
   };
 
   // Returns the threads of the next decode stage beside a runnable prefill, and sets
@@ -84,6 +88,7 @@ class TaskScheduler {
   const Executor::EventCallback emit_event_;
   std::map<TaskId, Entry> entries_;
   std::set<TaskId> paused_task_ids_;
+  std::set<TaskId> urgent_task_ids_;
 
   // While the pool has a background task, only that task uses these two.
   DecodeBatch decode_batch_;
@@ -91,7 +96,7 @@ class TaskScheduler {
 
   std::atomic<bool> should_pause_decode_ = false;
   std::atomic<int> prefill_row_count_ = 0;
-  std::atomic<bool> has_urgent_prefill_ = false;
+  std::atomic<PrefillUrgency> prefill_urgency_ = PrefillUrgency::kOrdinary;
   // When the running stage is interrupted for a blocked entry, and for decode.
   std::atomic<ExecutorClock::time_point> entry_yield_time_;
   std::atomic<ExecutorClock::time_point> decode_yield_time_;

@@ -177,7 +177,7 @@ class RunningNode final : public Node {
         has_logged_settings_ = true;
         LogSettingWarnings(settings_, *driver_->GetCore().GetSettings());
       }
-      is_in_prefill_ = GetSelf().prefill_backlog.count() > 0;
+      is_in_prefill_ = GetSelf().GetTotalBacklog().count() > 0;
       search_->SetIndexingPaused(is_in_prefill_);
       UpdateExternalMemory();
       UpdateSpareResources();

@@ -1,28 +1,57 @@
 #pragma once
 
-// The share of a node's threads that decode gets beside a prefill. The executor enforces it and
-// the planner predicts with it. See journal/decode-beside-prefill.md.
+// The share of a node's CPU that decode gets beside a prefill. The executor and the simulator
+// enforce it, and the planner predicts with it. See journal/due-times.md.
+
+#include <chrono>
+#include <cstdint>
 
 namespace seqsplit {
 
-// Decode gets what one step in this time takes, up to GetMaxDecodeShare.
+// A stream is due when a reader who takes this long for each token would run out of text.
+inline constexpr double kReaderSecondsPerToken = 0.2;
+// However far it is ahead, it is also due this long after its latest token.
+inline constexpr double kMaxStreamGapSeconds = 1.6;
+// Beside a prefill that someone awaits, steps are at least this far apart.
 inline constexpr double kTargetStepSeconds = 0.09;
 
-// It also gets what one step in this time takes, up to kMaxSlowDecodeShare.
-inline constexpr double kMaxStepIntervalSeconds = 0.4;
-inline constexpr double kMaxSlowDecodeShare = 0.8;
+// Streams fall behind their readers for urgent prefills for about this long at a time.
+inline constexpr std::chrono::seconds kMaxStreamYieldTime(20);
 
-// A prefill task of fewer rows ends soon, so it always counts as urgent.
-inline constexpr int kLongPrefillRowCount = 576;
-
-// A step that is interleaved with the prefill's products takes this part of the thread time, and
-// gets this part of GetMaxDecodeShare. See journal/interleaved-decode.md.
+// A step that is interleaved with the prefill's products takes this part of the thread time. See
+// journal/interleaved-decode.md.
 inline constexpr double kInterleavedShareFactor = 2.0 / 3;
 // More sessions no longer wait for memory, so interleaving gains little.
 inline constexpr int kMaxInterleavedSessionCount = 3;
 
-constexpr double GetMaxDecodeShare(bool has_urgent_prefill) {
-  return has_urgent_prefill ? 1.0 / 8 : 1.0 / 3;
+enum class PrefillUrgency : uint8_t {
+  kBackground,  // Nobody awaits it. It gets only enough of the CPU not to stall its other nodes.
+  kOrdinary,    // Streams keep up with their readers, as far as half of the CPU allows.
+  kUrgent,      // Streams keep only kMaxStreamGapSeconds.
+};
+
+// `has_urgent_prefill`: the node has one, which may be waiting for this prefill or for chunks.
+constexpr PrefillUrgency ClassifyPrefill(bool is_background, bool has_urgent_prefill) {
+  if (is_background) return PrefillUrgency::kBackground;
+  return has_urgent_prefill ? PrefillUrgency::kUrgent : PrefillUrgency::kOrdinary;
 }
+
+// The next step of a decode batch. The defaults describe streams that are not ahead.
+struct StepDemand {
+  double step_seconds = 0;  // Its thread time beside a prefill, divided by the thread count.
+  double progress = 0;      // Its completed fraction.
+  // The time until the first reader runs out of text, and until the first gap reaches its limit.
+  double reader_seconds = kReaderSecondsPerToken;
+  double gap_seconds = kMaxStreamGapSeconds;
+  bool is_interleaved = false;
+};
+
+// Returns the share with which the step ends when it is due. The nodes of a prefill wait for each
+// other in every layer, so a step is spread over that time instead of running at its end.
+double ComputeDecodeShare(const StepDemand& demand, PrefillUrgency urgency);
+
+// Returns StepDemand::step_seconds of a step that takes `step_seconds` on all threads, of which
+// `weight_read_seconds` wait for memory.
+double EstimateSharedStepSeconds(double step_seconds, double weight_read_seconds);
 
 }  // namespace seqsplit

@@ -7,7 +7,6 @@
 
 #include "base/overloaded.h"
 #include "cluster/planner/node_capacity.h"
-#include "plan/decode_share.h"
 #include "simulator/fake_model.h"
 
 namespace seqsplit::simulator {
@@ -46,7 +45,9 @@ void FakeExecutor::Submit(ExecutorCommand command) {
           },
           [&](ImportHeadMessage& message) { AnswerHeadQuery(message); }, [](KeepDecodedContext&) {},
           [&](SetPausedTasks& paused) { paused_task_ids_ = paused.task_ids; },
+          [&](SetUrgentTasks& urgent) { urgent_task_ids_ = urgent.task_ids; },
           [&](StopTask& stop) {
+            schedule_.RemoveStream(stop.task_id);
             tasks_.erase(stop.task_id);
             head_servers_.erase(stop.task_id);
           }},
@@ -114,6 +115,7 @@ void FakeExecutor::FailRandomTask() {
   if (tasks_.empty()) return;
   const int index = environment_.DrawInteger(0, static_cast<int>(tasks_.size()) - 1);
   const TaskId task_id = tasks_.extract(std::next(tasks_.begin(), index)).key();
+  schedule_.RemoveStream(task_id);
   process_.Schedule(kEventDelay, [this, task_id] {
     handler_(TaskEnded{task_id, MakeError(ErrorCode::kDataCorrupt, "injected task failure")});
   });
@@ -134,6 +136,7 @@ void FakeExecutor::ChargeTransfer(double byte_count) {
 void FakeExecutor::AdvanceWork() {
   const Duration now = environment_.GetTime();
   const double elapsed_seconds = ConvertToSeconds(now - std::exchange(advance_time_, now));
+  if (now > wake_time_) token_times_.clear();  // The process was paused.
   const auto complete = [&](Work& work) {
     work.remaining_seconds -= work.speed * elapsed_seconds;
     return work.remaining_seconds < kMinWorkSeconds;
@@ -145,20 +148,62 @@ void FakeExecutor::AdvanceWork() {
       ++next;
       continue;
     }
-    if (task != tasks_.end())
+    if (task != tasks_.end()) {
       task->second.CompleteLayer(ConvertToDuration(next->second.seconds), events);
+      if (task->second.IsDecoding() && !task->second.GetCommand().is_background)
+        schedule_.AddStream(task->first, GetTime());
+    }
     next = layers_.erase(next);
   }
-  if (step_ && complete(*step_)) {
-    for (const TaskId task_id : step_->task_ids) {
-      if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
-    }
-    events.emplace_back(DecodeStepCompleted{static_cast<int>(step_->task_ids.size()),
-                                            ConvertToDuration(step_->seconds).count()});
-    step_.reset();
-  }
-  std::erase_if(tasks_, [](const auto& entry) { return entry.second.HasEnded(); });
+  if (step_ && complete(*step_)) CompleteStep(events);
+  std::erase_if(tasks_, [&](const auto& entry) {
+    if (entry.second.HasEnded()) schedule_.RemoveStream(entry.first);
+    return entry.second.HasEnded();
+  });
   Emit(std::move(events));
+}
+
+// A step that is too slow for the limit has most of the CPU.
+void FakeExecutor::CheckGap(TaskId task_id) {
+  const auto entry = token_times_.try_emplace(task_id, environment_.GetTime()).first;
+  const double gap_seconds = ConvertToSeconds(environment_.GetTime() -
+                                              std::exchange(entry->second, environment_.GetTime()));
+  const double max_gap_seconds = std::max(1.1 * kMaxStreamGapSeconds, 1.5 * step_->seconds);
+  if (gap_seconds > max_gap_seconds) {
+    environment_.ReportViolation(
+        "schedule", "a stream on n{} had no token for {:.2f} s, with a step of {:.2f} s",
+        node_index_, gap_seconds, step_->seconds);
+  }
+}
+
+void FakeExecutor::CompleteStep(std::vector<ExecutorEvent>& events) {
+  for (const TaskId task_id : step_->task_ids) {
+    if (tasks_.contains(task_id)) tasks_.at(task_id).DecodeToken(events);
+    schedule_.RecordTokens(task_id, 1, GetTime());
+    if (schedule_.HasReader(task_id)) CheckGap(task_id);
+  }
+  std::erase_if(token_times_, [&](const auto& entry) { return !schedule_.HasReader(entry.first); });
+  schedule_.RecordStep(step_->seconds, step_->includes_background, GetTime());
+  events.emplace_back(DecodeStepCompleted{static_cast<int>(step_->task_ids.size()),
+                                          ConvertToDuration(step_->seconds).count()});
+  step_.reset();
+}
+
+double FakeExecutor::ShareWithStep(const FakeTask& prefill) {
+  const bool has_urgent_prefill = std::ranges::any_of(urgent_task_ids_, [&](TaskId task_id) {
+    return tasks_.contains(task_id) && !tasks_.at(task_id).IsDecoding() &&
+           !paused_task_ids_.contains(task_id);
+  });
+  const PrefillUrgency urgency = schedule_.AdjustUrgency(
+      ClassifyPrefill(prefill.GetCommand().is_background, has_urgent_prefill));
+  // Beside background work, a step has all threads in turn.
+  const double seconds =
+      urgency == PrefillUrgency::kBackground ? step_->seconds : step_->shared_seconds;
+  const double progress = std::max(1 - step_->remaining_seconds / step_->seconds, 0.0);
+  const double share =
+      ComputeDecodeShare(schedule_.AddDueTimes({seconds, progress}, GetTime()), urgency);
+  step_->speed = std::min(1.0, share * step_->seconds / seconds);
+  return share;
 }
 
 void FakeExecutor::ScheduleWork() {
@@ -169,22 +214,8 @@ void FakeExecutor::ScheduleWork() {
   if (const FakeTask* prefill = SelectPrefill()) {
     const TaskId task_id = prefill->GetCommand().task_id;
     if (!layers_.contains(task_id)) layers_[task_id] = StartLayer(*prefill);
-    double decode_share = 0;
-    if (step_) {
-      const bool is_urgent =
-          prefill->GetCommand().range.GetLength() < kLongPrefillRowCount ||
-          std::ranges::any_of(
-              tasks_,
-              [](const auto& entry) {
-                return entry.second.GetCommand().is_urgent && !entry.second.IsDecoding();
-              });
-      const double seconds = step_->shared_seconds;
-      decode_share = std::max(std::min(GetMaxDecodeShare(is_urgent), seconds / kTargetStepSeconds),
-                              std::min(kMaxSlowDecodeShare, seconds / kMaxStepIntervalSeconds));
-      step_->speed = std::min(1.0, decode_share * step_->seconds / seconds);
-    }
     Work& layer = layers_.at(task_id);
-    layer.speed = 1 - decode_share;
+    layer.speed = step_ ? 1 - ShareWithStep(*prefill) : 1;
     wait_seconds = layer.remaining_seconds / layer.speed;
   }
   if (step_) wait_seconds = std::min(wait_seconds, step_->remaining_seconds / step_->speed);
@@ -202,13 +233,17 @@ void FakeExecutor::ScheduleWork() {
 
 FakeTask* FakeExecutor::SelectPrefill() {
   FakeTask* next = nullptr;
+  bool has_awaited_prefill = false;
   const auto get_rank = [](FakeTask& task) {
     return std::pair(task.GetCommand().priority, task.GetCommand().range.begin);
   };
   for (auto& [task_id, task] : tasks_) {
     if (paused_task_ids_.contains(task_id)) continue;
     if (task.CanCompleteLayer() && (!next || get_rank(task) < get_rank(*next))) next = &task;
+    has_awaited_prefill |= task.CanCompleteLayer() && !task.GetCommand().is_background;
   }
+  if (has_awaited_prefill && next->GetCommand().is_background)
+    environment_.ReportViolation("schedule", "n{} runs background work first", node_index_);
   return next;
 }
 
@@ -226,8 +261,11 @@ std::optional<FakeExecutor::Step> FakeExecutor::StartStep() {
   Step step;
   int64_t context_token_count = 0;
   for (auto& [task_id, task] : tasks_) {
-    if (!task.IsDecoding() || paused_task_ids_.contains(task_id)) continue;
+    if (!task.IsDecoding() || paused_task_ids_.contains(task_id) ||
+        !schedule_.JoinsStep(task_id, GetTime()))
+      continue;
     step.task_ids.push_back(task_id);
+    step.includes_background |= !schedule_.HasReader(task_id);
     context_token_count += task.GetCommand().range.end;
   }
   if (step.task_ids.empty()) return std::nullopt;
@@ -239,7 +277,8 @@ std::optional<FakeExecutor::Step> FakeExecutor::StartStep() {
       std::llround(costs_.attention_time_factor * static_cast<double>(context_token_count)));
   step.seconds = step.remaining_seconds =
       ScaleSeconds(seconds, RandomPurpose::kDecodeStep, decode_step_count_++);
-  step.shared_seconds = step.seconds - 0.5 * std::min(step.seconds, predict_seconds(1, 0));
+  step.shared_seconds =
+      EstimateSharedStepSeconds(step.seconds, step.seconds * predict_seconds(1, 0) / seconds);
   return step;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/planner.h"
+#include "plan/stream_schedule.h"
 #include "simulator/fake_task.h"
 #include "simulator/process.h"
 
@@ -20,8 +21,9 @@ struct ExecutorCosts {
 };
 
 // Runs FakeTasks with the timing of the planner's cost model: one prefill at a time, by priority
-// and with preemption, and batched decode steps that share the CPU with it. A task that fails by
-// itself is a violation.
+// and with preemption, and batched decode steps that share the CPU with it. These are violations: a
+// task that fails by itself, a stream that misses its due time, and work that nobody awaits ahead
+// of other work.
 class FakeExecutor {
  public:
   using EventHandler = std::function<void(ExecutorEvent)>;
@@ -60,6 +62,7 @@ class FakeExecutor {
   struct Step : Work {
     std::vector<TaskId> task_ids;
     double shared_seconds = 0;  // See EstimateSharedStepSeconds.
+    bool includes_background = false;
   };
 
   void AddTask(StartTask command);
@@ -71,6 +74,13 @@ class FakeExecutor {
   // Divides the CPU until the next layer or step ends.
   void ScheduleWork();
   FakeTask* SelectPrefill();
+  // Sets the speed of the step beside `prefill`, and returns its share of the CPU.
+  double ShareWithStep(const FakeTask& prefill);
+  void CheckGap(TaskId task_id);
+  void CompleteStep(std::vector<ExecutorEvent>& events);
+  StreamSchedule::TimePoint GetTime() const {
+    return StreamSchedule::TimePoint(environment_.GetTime());
+  }
   Work StartLayer(const FakeTask& task) const;
   std::optional<Step> StartStep();
   void Emit(std::vector<ExecutorEvent> events);
@@ -89,9 +99,12 @@ class FakeExecutor {
   int decode_step_count_ = 0;
   std::map<TaskId, FakeTask> tasks_;
   std::set<TaskId> paused_task_ids_;
+  std::set<TaskId> urgent_task_ids_;
+  StreamSchedule schedule_;
   std::map<TaskId, ImportedContext> head_servers_;
   std::map<TaskId, Work> layers_;
   std::optional<Step> step_;
+  std::map<TaskId, Duration> token_times_;  // Of the streams that have a reader.
   Duration advance_time_{0};
   Duration wake_time_ = Duration::max();
   bool allows_failures_ = false;

@@ -10,7 +10,7 @@ std::optional<std::string> FindLeak(const SimulatedCluster& cluster) {
     const SimulatedNode& node = cluster.GetNode(index);
     const NodeView& self = node.GetView().nodes.at(GetNodeId(index));
     if (!node.core->IsIdle() || node.executor->CountTasks() > 0 || self.memory_reserved_bytes > 0 ||
-        self.generating_session_count > 0 || self.prefill_backlog > Duration(0)) {
+        self.generating_session_count > 0 || self.GetTotalBacklog() > Duration(0)) {
       return fmt::format("n{} is not idle: {} tasks, {} sessions, {} reserved bytes", index,
                          node.executor->CountTasks(), self.generating_session_count,
                          self.memory_reserved_bytes);

@@ -186,6 +186,7 @@ class Benchmark {
   void TimeFirstSlice(std::string_view label) {
     step_gaps_ms_.clear();
     const auto start = Clock::now();
+    executor_.Submit(SetUrgentTasks{{last_task_id_ + 1}});
     WaitForTaskEvent<TaskEnded>(StartRange(plan_.slices.front()));
     fmt::print("first slice {}: {:.0f} ms", label, MeasureMilliseconds(start));
     if (!step_gaps_ms_.empty()) {

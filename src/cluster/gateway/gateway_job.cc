@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/planner/node_capacity.h"
+#include "cluster/prefill_order.h"
 #include "cluster/serialized_tokens.h"
 #include "cluster/spans/span_identity.h"
 #include "plan/record.h"
@@ -93,9 +94,18 @@ void GatewayJob::HandleReport(const NodeId& sender, const wire::JobReport& repor
   // A granted assignment is not sent again.
   if (!std::exchange(grant->second, true) && IsGranted())
     std::ranges::for_each(*assignment_.mutable_known_tokens(), FreeTopLogprobs);
-  if (report.queue_us() > 0) last_queued_time_ = context_.GetTime();
   const int step_count = progress_.CountSteps();
   progress_.SetReport(sender, report);
+  if (report.queue_us() > 0) last_queued_time_ = context_.GetTime();
+  // It stays paused until the last chunk of the other job has left.
+  if (report.has_queue_us() && CanWait(assignment_.work_class()) && IsInPrefill()) {
+    last_queued_time_ = context_.GetTime();
+    const wire::PlacedTask& task = progress_.GetGeneratingTask();
+    finish_time_ = std::max(
+        start_time_ + Duration(task.predicted_finish_us()),
+        last_queued_time_ + progress_.GetLongestQueueTime({}) +
+            ScaleDuration(Duration(task.predicted_busy_us()), progress_.GetRemainingShare(task)));
+  }
   if (progress_.CountSteps() != step_count ||
       (report.has_queue_us() && (IsInPrefill() || IsFlex())))
     last_progress_time_ = context_.GetTime();
@@ -190,7 +200,7 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
   const double later_share = 1 - progress_.GetOperationShares(task).GetCompletedShare(layer + 1);
   const Duration finish_time(task.predicted_finish_us());
   const Instant next_layer_time =
-      start_time_ + finish_time - ScaleDuration(Duration(task.predicted_compute_us()), later_share);
+      finish_time_ - ScaleDuration(Duration(task.predicted_compute_us()), later_share);
   const Duration min_lateness = context_.timing.GetMinLateness();
   const bool is_late =
       now - next_layer_time >= std::max(min_lateness, finish_time / kSignificanceDivisor);
@@ -203,8 +213,10 @@ std::optional<JobLateness> GatewayJob::FindLateness() const {
 
   const Bottleneck bottleneck = is_late ? progress_.FindBottleneck(context_.view)
                                         : Bottleneck{.node = slow_node.value_or("")};
-  // A CPU that runs other work first is not slow. A recovery's transfers wait for that work too.
-  const bool omits_queue = !bottleneck.is_link || !assignment_.known_tokens().empty();
+  // A CPU that runs other work first is not slow. The transfers of a recovery, or of a job that can
+  // wait, wait for that work too.
+  const bool omits_queue = !bottleneck.is_link || !assignment_.known_tokens().empty() ||
+                           CanWait(assignment_.work_class());
   const WallTime wall_time = ProjectWallTime(omits_queue ? last_queued_time_ : start_time_);
   return JobLateness{.bottleneck = bottleneck,
                      .projected_time = std::max(
@@ -250,9 +262,7 @@ std::map<NodeId, double> GatewayJob::ListMispredictedComputeRates() const {
 Duration GatewayJob::ProjectRemainingTime() const {
   if (!IsInPrefill()) return {};
   if (const std::optional<JobLateness> lateness = FindLateness()) return lateness->projected_time;
-  const Instant finish_time =
-      start_time_ + Duration(progress_.GetGeneratingTask().predicted_finish_us());
-  return std::max(finish_time - context_.GetTime(), progress_.ProjectComputeTime());
+  return std::max(finish_time_ - context_.GetTime(), progress_.ProjectComputeTime());
 }
 
 }  // namespace seqsplit

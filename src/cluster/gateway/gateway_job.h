@@ -108,6 +108,9 @@ class GatewayJob {
   Instant start_time_;
   Instant last_progress_time_;
   Instant last_queued_time_ = start_time_;
+  // As predicted, and later if work that is due earlier has run ahead of it since.
+  Instant finish_time_ =
+      start_time_ + Duration(progress_.GetGeneratingTask().predicted_finish_us());
   int owner_token_count_ = 0;
   // The last two changes of the generating task's completed layer count, the earlier one first.
   std::array<std::pair<Instant, int>, 2> layer_history_;

@@ -10,6 +10,7 @@
 #include "cluster/gateway/job_supervisor.h"
 #include "cluster/gateway/worker_eligibility.h"
 #include "cluster/planner/node_capacity.h"
+#include "cluster/prefill_order.h"
 #include "cluster/scheduler/session_balance.h"
 
 namespace seqsplit {
@@ -262,22 +263,24 @@ Result<Placement> JobSupervisor::SelectStageOrWait(const PlacementRequest& reque
   return std::unexpected(error);
 }
 
-// Recoveries run ahead of all other work, the shortest first. A rebuild that takes longer than the
-// default deadline would make every new request miss it, so it runs behind those. The rebuild for
-// a resume, whose client may have left long ago, waits for the requests that are already admitted.
+// A stream without an owner is overdue, so its recovery runs ahead of all other work, the shortest
+// first. A rebuild that takes longer than the default deadline would make every new request miss
+// it, so it yields to those. The rebuild for a resume, whose client may have left long ago, is due
+// like a new request.
 wire::JobAssignment JobSupervisor::BuildRecoveryAssignment(const Placement& placement) {
   wire::JobAssignment assignment;
   const Duration time = placement.tasks.back().predicted_finish_time;
-  assignment.set_admission_order(time.count());
+  assignment.set_due_time_us(time.count());
   if (is_flex_) {
     assignment.set_work_class(wire::WORK_CLASS_FLEX);
-    assignment.clear_admission_order();
+    assignment.clear_due_time_us();
   } else if (!placement.last_task_generates ||
              (replacement_->is_rebuild && time > context_.default_deadline)) {
-    assignment.set_work_class(wire::WORK_CLASS_LONG_REBUILD);
+    SetDueTime(wire::WORK_CLASS_LONG_REBUILD,
+               context_.CreateDueTime(context_.default_deadline + time), assignment);
   } else if (replacement_->is_rebuild && is_resuming_) {
-    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
-    assignment.set_admission_order(context_.CreateAdmissionOrder());
+    SetDueTime(wire::WORK_CLASS_DEADLINE, context_.CreateDueTime(context_.default_deadline),
+               assignment);
   }
   assignment.set_is_balancing(replacement_->reason == ReplacementReason::kLoad);
   *assignment.mutable_header() = *header_;

@@ -198,8 +198,9 @@ wire::JobAssignment PlanNegotiation::AcceptProposal(const wire::PlanReply::Propo
     // What a request reuses of its own first attempt is no cache hit.
     if (request_.kept_spans().empty())
       header_.set_cached_token_count(proposal.cached_token_count());
-    admission_order_ = proposal.admission_order();
-    context_.NoteAdmissionOrder(admission_order_);
+    request_.set_due_time_us(proposal.has_due_time_us()
+                                 ? proposal.due_time_us()
+                                 : context_.CreateDueTime(GetRemainingTime()).count());
     predicted_time_ = GetElapsedTime() + Duration(proposal.predicted_first_token_us());
   }
   has_inherited_admission_ |= proposal.inherits_admission() && !request_.is_admitted();
@@ -210,7 +211,8 @@ wire::JobAssignment PlanNegotiation::AcceptProposal(const wire::PlanReply::Propo
   wire::JobAssignment assignment;
   *assignment.mutable_header() = header_;
   assignment.set_work_class(request_.work_class());
-  assignment.set_admission_order(admission_order_);
+  assignment.set_due_time_us(request_.due_time_us());
+  assignment.set_time_left_us(GetRemainingTime().count());
   if (!request_.is_admitted()) assignment.set_deadline_us(std::max(GetRemainingTime().count(), 1L));
   return assignment;
 }

@@ -81,7 +81,6 @@ class PlanNegotiation {
   Instant request_time_;
   Instant send_time_;
   uint64_t proposal_id_ = 0;
-  int64_t admission_order_ = 0;
   Duration predicted_time_{0};
   int resplit_count_ = 0;
   bool has_rejected_proposal_ = false;

@@ -209,11 +209,11 @@ bool DoesCopyOutlastDrain(const ClusterView& view, const GatewayJob& job, const 
 
 Duration ComputeHandoverInterval(const Planner& planner, const Timing& timing,
                                  const NodeView& target) {
-  const double step_seconds = ConvertToSeconds(planner.PredictDecodeStepTime(
-      target, target.generating_session_count + 1, target.generating_context_token_count));
+  NodeView loaded_target = target;
+  ++loaded_target.generating_session_count;
   // A prefill can run on the target meanwhile.
   const Duration step_interval =
-      ConvertToDuration(ComputeStepIntervalSeconds(step_seconds, /*is_urgent=*/false));
+      planner.PredictStepInterval(loaded_target, PrefillUrgency::kOrdinary);
   return std::max(timing.progress_interval, step_interval) * kSignificanceDivisor /
          (kSignificanceDivisor - 1);
 }

@@ -380,7 +380,7 @@ void ResponseStream::RenewRequestLease() {
   lease.set_request_number(request_number_);
   lease.set_state(state);
   if (HasJob()) {
-    lease.set_admission_order(context_.last_admission_order);
+    lease.set_admission_order(context_.core.GetScheduleTime().count());
     lease.set_remaining_prefill_us(supervisor_->GetJob()->ProjectRemainingTime().count());
   }
   if (negotiation_) {

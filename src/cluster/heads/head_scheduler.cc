@@ -35,7 +35,7 @@ bool HasRates(const NodeView& node) {
 }
 
 bool IsIdle(const NodeView& node) {
-  return node.AcceptsTasks() && node.prefill_backlog == Duration() &&
+  return node.AcceptsTasks() && node.GetTotalBacklog() == Duration() &&
          node.generating_session_count == 0;
 }
 

@@ -110,13 +110,18 @@ class SimulatedCluster {
   // Returns the tokens that the session of `task` generates between the times `begin` and `end`.
   double CountTokens(const Task& task, Duration begin, Duration end) const {
     const NodeView& node = *task.node;
-    const int session_count = std::max(node.generating_session_count, 1);
+    NodeView loaded_node = node;
+    loaded_node.generating_session_count = std::max(node.generating_session_count, 1);
+    loaded_node.generating_context_token_count =
+        int64_t{loaded_node.generating_session_count} * task.prompt_token_count;
     const double step_seconds = ConvertToSeconds(planner_.PredictDecodeStepTime(
-        node, session_count, int64_t{session_count} * task.prompt_token_count));
+        node, loaded_node.generating_session_count, loaded_node.generating_context_token_count));
     const Duration busy_end = std::clamp(node.prefill_backlog, begin, end);
-    const bool is_urgent = HasShortTasks(view_, traffic_.prompt_token_count);
+    const PrefillUrgency urgency = HasShortTasks(view_, traffic_.prompt_token_count)
+                                       ? PrefillUrgency::kUrgent
+                                       : PrefillUrgency::kOrdinary;
     return ConvertToSeconds(busy_end - begin) /
-               ComputeStepIntervalSeconds(step_seconds, is_urgent) +
+               ConvertToSeconds(planner_.PredictStepInterval(loaded_node, urgency)) +
            ConvertToSeconds(end - busy_end) / step_seconds;
   }
 

@@ -5,7 +5,6 @@
 #include <limits>
 
 #include "plan/chunk_layout.h"
-#include "plan/decode_share.h"
 
 namespace seqsplit {
 namespace {
@@ -23,9 +22,8 @@ constexpr double kSharedLinkBacklogSeconds = 0.5;
 constexpr double kDecodeMemoryEfficiency = 0.8;
 constexpr double kDecodeSecondsPerLayer = 30e-6;
 
-// The thread time of a step on a few threads, relative to all threads, which share the memory
-// bandwidth; see journal/decode-beside-prefill.md.
-constexpr double kFewThreadsTimeFactor = 0.5;
+constexpr int kMaxShortTaskTokenCount = 576;
+
 // A node takes no session that makes its step this many times the target.
 constexpr double kMaxStepFactor = 3;
 // The first-token delay that is equivalent to one second more per step, below and above the target.
@@ -45,13 +43,8 @@ double GetOperationRate(const NodeView& node) {
                       kDefaultOperationsPerThreadSecond * std::max(node.thread_count, 1));
 }
 
-// Returns a step's thread time beside a prefill, divided by the node's thread count.
-double ComputeStepCostSeconds(double step_seconds, bool is_urgent) {
-  return step_seconds * (is_urgent ? kFewThreadsTimeFactor : 1);
-}
-
 NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
-                          int context_token_count, bool is_urgent) {
+                          int context_token_count, PrefillUrgency urgency) {
   const double current_step_seconds = decode_model.PredictStepSeconds(
       node, node.generating_session_count, node.generating_context_token_count);
   const double lone_step_seconds = decode_model.PredictStepSeconds(node, 1, context_token_count);
@@ -60,10 +53,8 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
                                       node.generating_context_token_count + context_token_count);
   // A model too large for the target still batches sessions, which share its weight reads.
   const double target_seconds = std::max(kTargetStepSeconds, 1.5 * lone_step_seconds);
-  const bool is_interleaved =
-      node.interleaves_decode && node.generating_session_count <= kMaxInterleavedSessionCount;
-  const double decode_share = ComputeDecodeShare(current_step_seconds, is_urgent) *
-                              (is_interleaved ? kInterleavedShareFactor : 1);
+  if (node.has_starved_streams) urgency = std::min(urgency, PrefillUrgency::kOrdinary);
+  const double decode_share = ComputeDecodeShare(decode_model.PredictDemand(node), urgency);
   const double round_trip_seconds = ConvertToSeconds(node.round_trip_time);
   const SessionMemory& memory = node.session_memory;
   const double budget_bytes = node.memory_budget_bytes > 0
@@ -100,8 +91,10 @@ NodeCapacity DescribeNode(const NodeView& node, const DecodeModel& decode_model,
 // prefills. See journal/gathering-short-sessions.md.
 double ComputeFirstSessionPenaltySeconds(const NodeView& node, const DecodeModel& decode_model) {
   if (node.generating_session_count > 0) return 0;
+  const double step_seconds = decode_model.PredictStepSeconds(node, 1, 0);
   return kDecodeSharePenaltySeconds *
-         ComputeDecodeShare(decode_model.PredictStepSeconds(node, 1, 0), /*is_urgent=*/true);
+         ComputeDecodeShare({EstimateSharedStepSeconds(step_seconds, step_seconds)},
+                            PrefillUrgency::kUrgent);
 }
 
 // Returns the share of each link that a new request can count on. Once requests queue, the
@@ -174,15 +167,16 @@ double DecodeModel::PredictStepSeconds(const NodeView& node, int session_count,
          (fixed_seconds_ + linear_seconds + cache_bytes / bytes_per_second);
 }
 
-double ComputeDecodeShare(double step_seconds, bool is_urgent) {
-  const double cost_seconds = ComputeStepCostSeconds(step_seconds, is_urgent);
-  return std::max(std::min(GetMaxDecodeShare(is_urgent), cost_seconds / kTargetStepSeconds),
-                  std::min(kMaxSlowDecodeShare, cost_seconds / kMaxStepIntervalSeconds));
-}
-
-double ComputeStepIntervalSeconds(double step_seconds, bool is_urgent) {
-  return ComputeStepCostSeconds(step_seconds, is_urgent) /
-         ComputeDecodeShare(step_seconds, is_urgent);
+// What makes steps slower than the node's rates imply, such as decoding spans, uses the CPU.
+StepDemand DecodeModel::PredictDemand(const NodeView& node) const {
+  const int session_count = node.generating_session_count;
+  const double seconds = EstimateSharedStepSeconds(
+      PredictStepSeconds(node, session_count, node.generating_context_token_count),
+      PredictStepSeconds(node, 1, 0) / std::max(node.decode_time_factor, 1.0));
+  const bool is_interleaved =
+      node.interleaves_decode && session_count <= kMaxInterleavedSessionCount;
+  return {.step_seconds = seconds * (is_interleaved ? kInterleavedShareFactor : 1),
+          .is_interleaved = is_interleaved};
 }
 
 bool NodeCapacity::HasMemoryForTask(const CostModel& cost_model, const TaskExtent& task,
@@ -196,13 +190,13 @@ bool NodeCapacity::HasMemoryForTask(const CostModel& cost_model, const TaskExten
 }
 
 bool HasShortTasks(const ClusterView& view, int prompt_token_count) {
-  return prompt_token_count < kLongPrefillRowCount * std::ssize(view.nodes);
+  return prompt_token_count < kMaxShortTaskTokenCount * std::ssize(view.nodes);
 }
 
 void RemoveReservations(ClusterView& view) {
   view.link_backlogs.clear();
   for (auto& [id, node] : view.nodes) {
-    node.prefill_backlog = {};
+    node.prefill_backlog = node.yielding_backlog = {};
     node.generating_session_count = 0;
     node.generating_context_token_count = 0;
     node.memory_reserved_bytes = 0;
@@ -213,12 +207,12 @@ void RemoveReservations(ClusterView& view) {
 std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
                                              const std::set<NodeId>& excluded_nodes,
                                              const DecodeModel& decode_model,
-                                             int context_token_count, bool is_urgent) {
+                                             int context_token_count, PrefillUrgency urgency) {
   std::vector<NodeCapacity> nodes;
   for (const auto& [id, node] : view.nodes) {
     if (!node.is_reachable) continue;
     NodeCapacity& capacity =
-        nodes.emplace_back(DescribeNode(node, decode_model, context_token_count, is_urgent));
+        nodes.emplace_back(DescribeNode(node, decode_model, context_token_count, urgency));
     capacity.id = &id;
     if (const auto backlog = view.link_backlogs.find({LinkId::Kind::kNodeOutbound, id});
         backlog != view.link_backlogs.end())

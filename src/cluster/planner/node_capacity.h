@@ -12,6 +12,7 @@
 #include "cluster/planner/cost_model.h"
 #include "cluster/planner/shared_links.h"
 #include "cluster/view.h"
+#include "plan/decode_share.h"
 
 namespace seqsplit {
 
@@ -23,6 +24,8 @@ class DecodeModel {
 
   double PredictStepSeconds(const NodeView& node, int session_count,
                             int64_t context_token_count) const;
+  // Describes the steps of the node's current sessions beside a prefill.
+  StepDemand PredictDemand(const NodeView& node) const;
   double GetBytesPerContextToken() const { return bytes_per_context_token_; }
 
  private:
@@ -37,13 +40,7 @@ class DecodeModel {
   double fixed_seconds_;
 };
 
-// Returns the share of a node's threads that decode takes beside a prefill task.
-double ComputeDecodeShare(double step_seconds, bool is_urgent);
-
-// Returns the time between two steps beside that task.
-double ComputeStepIntervalSeconds(double step_seconds, bool is_urgent);
-
-// True if an even split of the prompt gives tasks that are urgent by their length alone.
+// True if an even split of the prompt gives tasks that end so soon that they are always urgent.
 bool HasShortTasks(const ClusterView& view, int prompt_token_count);
 
 // Makes every node idle.
@@ -86,7 +83,7 @@ struct NodeCapacity {
 std::vector<NodeCapacity> ListNodeCapacities(const ClusterView& view,
                                              const std::set<NodeId>& excluded_nodes,
                                              const DecodeModel& decode_model,
-                                             int context_token_count, bool is_urgent);
+                                             int context_token_count, PrefillUrgency urgency);
 
 // Returns the index of `id` in the result of ListNodeCapacities, or nothing.
 std::optional<int> FindNodeIndex(std::span<const NodeCapacity> nodes, const NodeId& id);

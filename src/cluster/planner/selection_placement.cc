@@ -164,7 +164,7 @@ ModelTaskPlacement PlaceModelTask(const ClusterView& view, const ModelTaskCost& 
             ? kGatewayPenalty
             : kEmbeddingPenalty *
                   std::min(ComputeLinkByteRate(node.send_bits_per_second) / embedding_rate, 1.0);
-    if (node.prefill_backlog > Duration()) penalty += kPrefillPenalty;
+    if (node.GetTotalBacklog() > Duration()) penalty += kPrefillPenalty;
     if (node.generating_session_count > 0) penalty += kDecodePenalty;
     const double task_seconds = cost.PredictSeconds(node);
     const double finish_seconds = GetBusySeconds(busy_seconds, id) + task_seconds +

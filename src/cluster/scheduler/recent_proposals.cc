@@ -20,7 +20,47 @@ void AddSessionMemory(const wire::Placement& placement, const NodeId& owner, Clu
   standby.session_memory.takeover_bytes[owner] += placement.cache_bytes();
 }
 
+QueuedPrefill DescribeRequest(const wire::PlanRequest& request, Duration due_time) {
+  return {ComputePriority(request.work_class(), due_time), CanWait(request.work_class()),
+          Duration(request.deadline_us())};
+}
+
+// Returns the time for which `placement` occupies a node of `other`.
+Duration PredictDelay(const Placement& placement, const wire::Placement& other) {
+  Duration delay{0};
+  for (const PlacedTask& task : placement.tasks) {
+    if (std::ranges::count(other.tasks(), task.node, &wire::PlacedTask::node) > 0)
+      delay = std::max(delay, task.predicted_busy_time);
+  }
+  return delay;
+}
+
 }  // namespace
+
+QueuedPrefill RecentProposals::DescribeEntry(const Entry& entry) const {
+  QueuedPrefill prefill = DescribeRequest(entry.request, Duration(entry.proposal.due_time_us()));
+  prefill.time_left -= context_.GetTime() - entry.time;
+  return prefill;
+}
+
+std::optional<Duration> RecentProposals::FindDisplacedDueTime(const RequestKey& key,
+                                                              const wire::PlanRequest& request,
+                                                              Duration due_time,
+                                                              const Placement& placement) const {
+  const QueuedPrefill added = DescribeRequest(request, due_time);
+  std::optional<Duration> latest_due_time;
+  for (const Entry& entry : entries_) {
+    const QueuedPrefill prefill = DescribeEntry(entry);
+    const Duration finish_time = entry.prefill_end_time - context_.GetTime();
+    if (entry.request_key == key || IsBackground(entry.request.work_class()) ||
+        finish_time <= Duration() || !added.Precedes(prefill) ||
+        !prefill.IsMadeLate(finish_time, PredictDelay(placement, entry.proposal.placement())))
+      continue;
+    latest_due_time =
+        std::max(latest_due_time, std::optional(Duration(entry.proposal.due_time_us())));
+  }
+  return latest_due_time;
+}
 
 void RecentProposals::AddEntry(Entry entry, const ClusterView& view, const Placement& placement) {
   entry.time = context_.GetTime();
@@ -32,6 +72,11 @@ void RecentProposals::AddEntry(Entry entry, const ClusterView& view, const Place
         std::max(task.predicted_busy_time, task.predicted_send_time);
   }
   entry.link_reservations = {view, placement};
+  // Their gateways' projections include this only after their next reports.
+  for (Entry& other : entries_) {
+    if (other.prefill_end_time > entry.time && DescribeEntry(entry).Precedes(DescribeEntry(other)))
+      other.prefill_end_time += PredictDelay(placement, other.proposal.placement());
+  }
   entries_.push_back(std::move(entry));
 }
 
@@ -61,8 +106,9 @@ void RecentProposals::HandleTick() {
   });
 }
 
-ClusterView RecentProposals::PredictView(const RequestKey& key,
-                                         const wire::PlanRequest& request) const {
+ClusterView RecentProposals::PredictView(const RequestKey& key, const wire::PlanRequest& request,
+                                         Duration due_time) const {
+  const QueuedPrefill prefill = DescribeRequest(request, due_time);
   const Instant now = context_.GetTime();
   ClusterView view = context_.view;
   for (const NodeId& node : request.unreachable_nodes()) {
@@ -81,10 +127,11 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
   for (const Entry& entry : entries_) {
     if (follows_missing_input && entry.request_key == key) continue;
     const bool is_unreported = now - entry.time < kReportDelay;
-    const bool yields = entry.request.work_class() > wire::WORK_CLASS_DEADLINE;
-    const bool is_ahead = entry.request.work_class() <= request.work_class() &&
-                          (yields ? entry.request_key != key : is_unreported);
-    if (entry.request_key != key && entry.request.work_class() <= request.work_class())
+    const bool precedes = !prefill.Precedes(DescribeEntry(entry));
+    const bool is_ahead =
+        precedes &&
+        (CanWait(entry.request.work_class()) ? entry.request_key != key : is_unreported);
+    if (precedes && entry.request_key != key)
       entry.link_reservations.AddBacklogs(now - entry.time, view.link_backlogs);
     const Duration delay =
         entry.prefill_end_time - entry.time - Duration(entry.proposal.predicted_first_token_us());
@@ -107,7 +154,7 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
   for (const wire::PlacedTask& task : request.replaced_tasks()) {
     if (!view.nodes.contains(task.node())) continue;
     NodeView& node = view.nodes.at(task.node());
-    if (request.work_class() <= wire::WORK_CLASS_DEADLINE)
+    if (!CanWait(request.work_class()))
       node.prefill_backlog -= std::min(node.prefill_backlog, Duration(task.predicted_busy_us()));
     if (task.generates() && node.generating_session_count > 0) {
       node.generating_context_token_count -=
@@ -115,9 +162,9 @@ ClusterView RecentProposals::PredictView(const RequestKey& key,
       --node.generating_session_count;
     }
   }
-  // Nodes report only the backlog of the earlier work classes.
+  // Nodes report only the backlog of work that cannot wait.
   for (const wire::PlacedTask& task : request.kept_tasks()) {
-    if (view.nodes.contains(task.node()) && request.work_class() > wire::WORK_CLASS_DEADLINE)
+    if (view.nodes.contains(task.node()) && CanWait(request.work_class()))
       view.nodes.at(task.node()).prefill_backlog += Duration(task.predicted_busy_us());
   }
   for (const auto& [node, rate] : request.measured_compute_rates()) {

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/planner/link_reservations.h"
+#include "cluster/prefill_order.h"
 #include "cluster/scheduler/request_table.h"
 
 namespace seqsplit {
@@ -32,11 +34,21 @@ class RecentProposals {
 
   // Returns the view with the reservations that heartbeats do not report: those of proposals that
   // are too recent, and those of work that yields to requests with the default deadline.
-  ClusterView PredictView(const RequestKey& key, const wire::PlanRequest& request) const;
+  // It counts only the work that precedes a request with `due_time`.
+  ClusterView PredictView(const RequestKey& key, const wire::PlanRequest& request,
+                          Duration due_time) const;
+
+  // Returns the latest due time of the awaited prefills that `placement` would make late by running
+  // ahead of them.
+  std::optional<Duration> FindDisplacedDueTime(const RequestKey& key,
+                                               const wire::PlanRequest& request, Duration due_time,
+                                               const Placement& placement) const;
 
   const std::deque<Entry>& GetEntries() const { return entries_; }
 
  private:
+  QueuedPrefill DescribeEntry(const Entry& entry) const;
+
   const SessionContext& context_;
   std::deque<Entry> entries_;
 };

@@ -1,6 +1,7 @@
 #include "cluster/scheduler/scheduler.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -17,6 +18,7 @@ constexpr int kLongPrefillDivisor = 16;
 constexpr size_t kOverloadRefusalCount = 6;
 constexpr Duration kOverloadWindow = std::chrono::seconds(5);
 constexpr double kOverloadErrorFactor = 1.3;
+constexpr double kMaxExpectedUtilization = 0.5;
 
 // A node runs the second task while the first waits for chunks. More would only hold memory.
 constexpr int kFlexTaskCountPerNode = 2;
@@ -96,7 +98,7 @@ void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& 
 }
 
 void Scheduler::HandleLease(const NodeId& gateway, const wire::RequestLease& lease) {
-  context_.NoteAdmissionOrder(lease.admission_order());
+  context_.core.NoteScheduleTime(Duration(lease.admission_order()));
   requests_.HandleLease(gateway, lease);
   proposals_.HandleLease(gateway, lease);
   // Fixed delays dominate the error of a short request.
@@ -187,10 +189,11 @@ Scheduler::Variants Scheduler::ListVariants(const ClusterView& view,
         .max_answer_token_count = request.max_answer_token_count(),
         .deadline = request.is_admitted() ? kUnlimitedDeadline : Duration(request.deadline_us()),
         .excluded_nodes = {request.excluded_nodes().begin(), request.excluded_nodes().end()},
-        .prediction_error_factor = GetErrorFactor(),
+        .prediction_error_factor = GetErrorFactor() * PredictPreemptionFactor(request),
         .accuracy_floor = request.accuracy_floor(),
         .selection_step = variant.selection_step(),
         .is_urgent = request.is_admitted(),
+        .is_background = IsBackground(request.work_class()),
         .document_ranges = DecodeRanges(variant.document_ranges()),
         .required_owner = request.storing_node()});
     for (const SpanDirectory::Match& match :
@@ -210,7 +213,7 @@ wire::PlanRequest Scheduler::DiscardKeptTasksIfFaster(const RequestKey& key,
   restart.clear_kept_tasks();
   restart.clear_kept_spans();
   const auto predict_time = [&](const wire::PlanRequest& option) {
-    const ClusterView view = proposals_.PredictView(key, option);
+    const ClusterView view = proposals_.PredictView(key, option, GetDueTime(option));
     const auto proposal =
         context_.planner.ProposePlan(view, ListVariants(view, option).planner_requests.front());
     return proposal ? std::max(proposal->predicted_first_token_time, GetKeptTaskTime(option))
@@ -219,11 +222,59 @@ wire::PlanRequest Scheduler::DiscardKeptTasksIfFaster(const RequestKey& key,
   return predict_time(restart) < predict_time(request) ? restart : request;
 }
 
-wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRequest& request) {
-  ClusterView view = proposals_.PredictView(key, request);
+// A shorter deadline than the default one passes no admitted request, so that it gains nobody an
+// advantage.
+Duration Scheduler::GetDueTime(const wire::PlanRequest& request) const {
+  if (request.is_admitted() && request.has_due_time_us()) return Duration(request.due_time_us());
+  return context_.core.GetScheduleTime() +
+         std::max(Duration(request.deadline_us()), context_.default_deadline);
+}
+
+// A request that can wait keeps the slack for the short requests that will run ahead of it.
+double Scheduler::PredictPreemptionFactor(const wire::PlanRequest& request) const {
+  const std::span<const double> service_seconds = arrival_rate_.GetServiceSeconds();
+  if (!CanWait(request.work_class()) || service_seconds.empty()) return 1;
+  const double utilization = arrival_rate_.GetRequestsPerSecond(context_.GetTime()) *
+                             std::reduce(service_seconds.begin(), service_seconds.end()) /
+                             static_cast<double>(service_seconds.size());
+  return 1 / (1 - std::min(utilization, kMaxExpectedUtilization));
+}
+
+// A request that takes no longer than the default deadline does not wait for long reads, whatever
+// its own deadline. No request runs ahead of one that it would make late.
+Scheduler::Attempt Scheduler::PlanAtBestDueTime(const RequestKey& key,
+                                                const wire::PlanRequest& request) const {
+  const auto find_displaced = [&](const Attempt& attempt) {
+    return attempt.choice && !request.is_admitted()
+               ? proposals_.FindDisplacedDueTime(key, request, attempt.due_time,
+                                                 attempt.choice->proposal.placement)
+               : std::nullopt;
+  };
+  const auto is_long_read = [&](const RecentProposals::Entry& entry) {
+    return entry.request.work_class() == wire::WORK_CLASS_LONG_DEADLINE &&
+           entry.prefill_end_time > context_.GetTime();
+  };
+  if (request.work_class() == wire::WORK_CLASS_LONG_DEADLINE && !request.is_admitted() &&
+      std::ranges::any_of(proposals_.GetEntries(), is_long_read)) {
+    Attempt early =
+        PlanAtDueTime(key, request, context_.core.GetScheduleTime() + context_.default_deadline);
+    if (early.choice &&
+        early.choice->proposal.predicted_first_token_time <= context_.default_deadline &&
+        !find_displaced(early))
+      return early;
+  }
+  Attempt attempt = PlanAtDueTime(key, request, GetDueTime(request));
+  while (const std::optional<Duration> due_time = find_displaced(attempt))
+    attempt = PlanAtDueTime(key, request, *due_time + Duration(1));
+  return attempt;
+}
+
+Scheduler::Attempt Scheduler::PlanAtDueTime(const RequestKey& key, const wire::PlanRequest& request,
+                                            Duration due_time) const {
+  ClusterView view = proposals_.PredictView(key, request, due_time);
   if (request.work_class() == wire::WORK_CLASS_FLEX) ReserveInteractiveMemory(view);
-  const Variants variants = ListVariants(view, request);
-  // Work of a later class yields to new requests, so it need not leave room for them.
+  Variants variants = ListVariants(view, request);
+  // Work that can wait yields to new requests, so it need not leave room for them.
   ExpectedArrivals arrivals{.deadline = context_.default_deadline,
                             .service_seconds = arrival_rate_.GetServiceSeconds()};
   if (request.work_class() == wire::WORK_CLASS_DEADLINE)
@@ -231,9 +282,14 @@ wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRe
   // An admitted request has lost time to a fault, so it reads its fastest prompt, unless a longer
   // one leaves half of a re-split's remaining time.
   const Duration sufficient_time(request.has_replaced_plan() ? request.deadline_us() / 2 : 0);
-  const auto choice =
+  auto choice =
       ChoosePrompt(context_.planner, view, variants.planner_requests,
                    request.is_admitted() ? std::nullopt : std::optional(arrivals), sufficient_time);
+  return {due_time, std::move(view), std::move(variants), std::move(choice)};
+}
+
+wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRequest& request) {
+  const auto [due_time, view, variants, choice] = PlanAtBestDueTime(key, request);
   if (ShouldAwaitRunningPrefill(key, request, choice ? &choice->proposal : nullptr))
     return EncodeDeferral();
   if (!choice) return ReviewRefusal(key, variants, view, choice.error());
@@ -265,7 +321,8 @@ wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRe
   encoded.set_predicted_first_token_us(proposal.predicted_first_token_time.count());
   encoded.set_prompt_index(index);
   encoded.set_selection_score(proposal.selection_score);
-  encoded.set_admission_order(context_.CreateAdmissionOrder());
+  encoded.set_due_time_us(due_time.count());
+  encoded.set_admission_order(context_.CreateDueTime(Duration()).count());
   encoded.set_inherits_admission(request.is_admitted() && !request.has_replaced_plan());
   requests_.StopWaiting(key);
   proposals_.AddEntry({key, variants.requests[index], encoded}, view, proposal.placement);

@@ -34,6 +34,14 @@ class Scheduler {
     std::vector<std::vector<SpanDirectory::Match>> matches;
   };
 
+  // The plan of a request with one due time.
+  struct Attempt {
+    Duration due_time{0};
+    ClusterView view;
+    Variants variants;
+    std::expected<PromptChoice, Refusal> choice;
+  };
+
   void HandleLease(const NodeId& gateway, const wire::RequestLease& lease);
   // The replies of these lack their request_id.
   wire::PlanReply AnswerRequest(const RequestKey& key, wire::PlanRequest request);
@@ -43,6 +51,11 @@ class Scheduler {
   wire::PlanReply ReviewRefusal(const RequestKey& key, const Variants& variants, ClusterView view,
                                 const Refusal& refusal);
 
+  Duration GetDueTime(const wire::PlanRequest& request) const;
+  double PredictPreemptionFactor(const wire::PlanRequest& request) const;
+  Attempt PlanAtBestDueTime(const RequestKey& key, const wire::PlanRequest& request) const;
+  Attempt PlanAtDueTime(const RequestKey& key, const wire::PlanRequest& request,
+                        Duration due_time) const;
   Variants ListVariants(const ClusterView& view, const wire::PlanRequest& request) const;
   std::vector<SpanDirectory::Match> FindMatches(const ClusterView& view,
                                                 const wire::PlanRequest& request) const;

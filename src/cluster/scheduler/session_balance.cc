@@ -60,7 +60,7 @@ bool IsWorthMoving(const Planner& planner, const NodeView& source, const NodeVie
   const Duration source_time =
       PredictStepTime(planner, source, 1 - count, GetMeanTokenCount(source));
   const Duration target_time = PredictStepTime(planner, target, count, GetMeanTokenCount(source));
-  if (target.prefill_backlog > source_time && source_time - target_time < kUrgentStepGain)
+  if (target.GetTotalBacklog() > source_time && source_time - target_time < kUrgentStepGain)
     return false;
   const bool evens_counts =
       target.generating_session_count + count <= source.generating_session_count - count;

@@ -19,7 +19,7 @@ SpanExchange::FetchHandle SpanExchange::StartFetch(Fetch fetch) {
     FetchHandle active = subscription.fetch.lock();
     if (active && active->span == fetch.span && active->source == fetch.source &&
         active->is_background == fetch.is_background &&
-        active->order.priority <= fetch.order.priority) {
+        active->order.priority <= fetch.order.priority && (fetch.can_wait || !active->can_wait)) {
       return active;
     }
   }
@@ -271,10 +271,10 @@ void SpanExchange::HandleConnectionReset(const NodeId& peer) {
   RestartSubscriptions(peer);
 }
 
-void SpanExchange::SetPausedPriority(std::optional<int64_t> first_priority) {
-  first_paused_priority_ = first_priority;
+void SpanExchange::SetPausedPriorities(std::set<int64_t> priorities) {
+  const std::set<int64_t> old_priorities = std::exchange(paused_priorities_, std::move(priorities));
   for (auto& [key, subscriber] : subscribers_) {
-    if (IsPaused(subscriber)) {
+    if (IsPaused(subscriber) && !old_priorities.contains(subscriber.order.priority)) {
       context_.core.outbox.cancelled_transfers.push_back(
           std::exchange(subscriber.transfer_id, context_.CreateId()));
       // The next renewal adds the chunks that were in transit.

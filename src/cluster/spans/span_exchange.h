@@ -68,9 +68,8 @@ class SpanExchange {
   // whose priority `is_counted` accepts.
   Duration PredictTransferBacklog(const std::function<bool(int64_t)>& is_counted) const;
 
-  // Holds back the chunks, queued ones too, of the tasks with `first_priority` or a later one.
-  // Without a value, all transfers continue.
-  void SetPausedPriority(std::optional<int64_t> first_priority);
+  // Holds back the chunks, queued ones too, of the tasks with these priorities.
+  void SetPausedPriorities(std::set<int64_t> priorities);
 
   // Adds the spans that are being sent, whose chunks the transport's queues keep in memory.
   void AddToLedger(MemoryLedger& ledger) const;
@@ -119,7 +118,7 @@ class SpanExchange {
   void SendUnsubscription(const Subscription& subscription);
   void RestartSubscriptions(const NodeId& source);
   bool IsPaused(const Subscriber& subscriber) const {
-    return first_paused_priority_ && subscriber.order.priority >= *first_paused_priority_;
+    return subscriber.lane == Lane::kBulk && paused_priorities_.contains(subscriber.order.priority);
   }
   void SendChunks(const NodeId& peer, Subscriber& subscriber);
   void SendNextChunk(const NodeId& peer, Subscriber& subscriber, SharedBytes bytes,
@@ -132,7 +131,7 @@ class SpanExchange {
   SpanFiles& files_;
   std::function<MemoryLedger()> build_ledger_;
   SpanReader reader_;
-  std::optional<int64_t> first_paused_priority_;
+  std::set<int64_t> paused_priorities_;
   std::vector<Subscription> subscriptions_;
   // By peer and subscription ID. An entry outlives its last chunk, so that a renewal that crosses
   // queued chunks does not send them again.

@@ -11,7 +11,8 @@ struct SpanFetch {
   SpanPin span;
   NodeId source;
   bool is_background = false;
-  SendOrder order;  // The source adds each chunk's layer.
+  SendOrder order;        // The source adds each chunk's layer.
+  bool can_wait = false;  // The source may pause it; see QueuedPrefill.
 };
 
 // Keeps a fetch active, and its span pinned.

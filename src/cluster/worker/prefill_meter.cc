@@ -78,6 +78,7 @@ void PrefillMeter::StartTrial() {
   StartTask task = BuildSyntheticTask(shape, token_count);
   task.task_id = context_.CreateId();
   task.priority = std::numeric_limits<int64_t>::max();
+  task.is_background = true;
   trial_ = {task.task_id, DecodePlan(task.header->plan()), context_.GetTime() + kTrialTimeout};
   context_.core.outbox.executor_commands.emplace_back(std::move(task));
 }

@@ -198,7 +198,7 @@ class StandbySelector {
         get_copy_time(best) * get_rate(std::ranges::max(nodes, {}, get_rate)) >
         kMaxCopyCountToFastestLink;
     const bool waits_for_prefill =
-        standby_count > 1 && view_.nodes.at(best).prefill_backlog > kMaxBacklogForNewSpare;
+        standby_count > 1 && view_.nodes.at(best).GetTotalBacklog() > kMaxBacklogForNewSpare;
     return is_link_busy || waits_for_prefill ? NodeId() : best;
   }
 

@@ -90,7 +90,7 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
   const JobKey key(gateway, assignment.job_id());
   if (!jobs_.contains(key)) AdoptOrphanedJob(key, assignment);
   if (!jobs_.contains(key)) {
-    Status status = CheckDeadline(assignment);
+    Status status = CheckDeadlines(assignment);
     if (status) {
       status = jobs_.try_emplace(key, context_, cache_, files_, exchange_, gateway, assignment)
                    .first->second.OpenTasks(assignment);
@@ -108,13 +108,14 @@ void Worker::HandleAssignment(const NodeId& gateway, const wire::JobAssignment& 
     }
     WorkerJob& job = jobs_.at(key);
     if (job.HasSession()) standby_copies_.MarkAsTakenOver(job.GetResponseId());
+    if (HasStarvedStreams() && assignment.deadline_us() > 0) job.ClearUrgency();
     job.StartTasks();
   }
   MaintainStandbys();
   jobs_.at(key).SendReport();
   ReclaimMemory();
   AdvanceFileReads();
-  UpdateFlexPause();
+  UpdateSchedule();
 }
 
 void Worker::RemoveJob(const JobKey& key) {
@@ -231,18 +232,6 @@ void Worker::AdoptOrphanedJob(const JobKey& key, const wire::JobAssignment& assi
   if (!entry.mapped().ChangeGateway(key.first, assignment)) return entry.mapped().StopTasks();
   entry.key() = key;
   jobs_.insert(std::move(entry));
-}
-
-Status Worker::CheckDeadline(const wire::JobAssignment& assignment) const {
-  Duration finish_time = GetLoad(assignment.work_class()).prefill_backlog;
-  for (const wire::PlacedTask& task : assignment.tasks()) {
-    finish_time += Duration(task.predicted_compute_us());
-  }
-  if (assignment.deadline_us() > 0 && finish_time > Duration(assignment.deadline_us())) {
-    return MakeError(ErrorCode::kBusy, "the job would end in {} ms and its deadline is in {} ms",
-                     finish_time.count() / 1000, assignment.deadline_us() / 1000);
-  }
-  return {};
 }
 
 void Worker::HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal) {
@@ -363,10 +352,10 @@ void Worker::HandleConnectionReset(const NodeId& peer) {
 
 void Worker::HandleTick() {
   RemoveJobs(&WorkerJob::HasLeaseExpired);
-  UpdateRebuildDelay();
-  UpdateFlexPause();
+  UpdateYieldBudgets();
+  UpdateSchedule();
   MaintainStandbys();
-  for (auto& [key, job] : jobs_) job.HandleTick(FindQueueTime(job.GetPriority()));
+  TickJobs();
   prefill_meter_.HandleTick(IsIdle(), [&](TaskId task_id) { return FindJob(task_id) != nullptr; });
   standby_copies_.HandleTick();
   kept_outputs_.HandleTick();

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/heads/head_service.h"
 #include "cluster/replication.pb.h"
@@ -14,6 +15,7 @@
 #include "cluster/worker/prefill_meter.h"
 #include "cluster/worker/standby_copies.h"
 #include "cluster/worker/worker_job.h"
+#include "cluster/worker/yield_budget.h"
 
 namespace seqsplit {
 
@@ -47,9 +49,9 @@ class Worker {
   // purge or one of `stored_erasures`.
   void EraseStaleFiles(std::span<const wire::ContextErasure> stored_erasures);
 
-  // The backlog counts work of `last_class` and earlier classes. It counts long rebuilds too once
-  // new requests have used up their share of those rebuilds' time.
-  WorkerLoad GetLoad(wire::WorkClass last_class = wire::WORK_CLASS_DEADLINE) const;
+  // The backlog counts long rebuilds once new requests have used up their share of those rebuilds'
+  // time.
+  WorkerLoad GetLoad() const;
 
   // An orphaned job continues from its cache, so the spans that it has released count as held.
   void AddHoldings(const wire::HoldingsQuery& query, wire::HoldingsReply& reply);
@@ -69,6 +71,16 @@ class Worker {
  private:
   using JobKey = KeptOutputs::JobKey;
 
+  // A job that has no token yet.
+  struct QueueEntry {
+    const WorkerJob* job = nullptr;
+    QueuedPrefill prefill;
+    Duration remaining_time{0};
+  };
+
+  static constexpr int kStreamYieldDivisor = 2;
+  static constexpr int kRebuildYieldDivisor = 4;
+
   void HandleAssignment(const NodeId& gateway, const wire::JobAssignment& assignment);
   void RemoveJob(const JobKey& key);
   void RemoveJobs(const std::function<bool(const WorkerJob&)>& should_remove);
@@ -79,7 +91,6 @@ class Worker {
   Status CheckLocalInputs(const WorkerJob& job) const;
   void AdvanceFileReads();
   void MaintainStandbys();
-  Status CheckDeadline(const wire::JobAssignment& assignment) const;
   void HandleLeaseRenewal(const NodeId& gateway, const wire::LeaseRenewal& renewal);
   void ForwardMoveAdvice(const NodeId& scheduler, const wire::MoveAdvice& advice);
   void SendFailureReport(const JobKey& key, wire::JobReport::State state, const std::string& cause,
@@ -91,9 +102,20 @@ class Worker {
   WorkerJob* FindJob(TaskId task_id);
 
   // worker_load.cc
-  std::optional<Duration> FindQueueTime(int64_t priority) const;
-  void UpdateRebuildDelay();
-  void UpdateFlexPause();
+  std::vector<QueueEntry> ListQueue() const;
+  // Returns the remaining time of the entries that precede `prefill`, if there are any.
+  static std::optional<Duration> FindQueueTime(std::span<const QueueEntry> queue,
+                                               const QueuedPrefill& prefill);
+  void TickJobs();
+  // Returns the CPU or link time, whichever is longer, that precedes a job with `priority`.
+  Duration PredictBacklog(const std::function<bool(const WorkerJob&)>& is_ahead,
+                          int64_t priority) const;
+  Status CheckDeadlines(const wire::JobAssignment& assignment) const;
+  void UpdateSchedule();
+  void UpdatePausedTasks(std::span<const QueueEntry> queue);
+  void UpdateUrgentTasks(std::span<const QueueEntry> queue);
+  void UpdateYieldBudgets();
+  bool HasStarvedStreams() const;
 
   // worker_memory.cc
   Status CheckMemory(const WorkerJob& job) const;
@@ -115,11 +137,13 @@ class Worker {
   std::map<JobKey, WorkerJob> jobs_;
   std::set<CallId> pause_call_ids_;
   std::set<TaskId> paused_task_ids_;
+  std::set<TaskId> urgent_task_ids_;
   PrefillMeter prefill_meter_{context_};
   double decode_time_factor_ = 1;
   ExternalMemory external_memory_;
   Instant next_reclaim_time_;
-  Duration excess_rebuild_delay_{0};  // By new requests, beyond their share.
+  YieldBudget stream_yield_budget_{kStreamYieldDivisor};
+  YieldBudget rebuild_yield_budget_{kRebuildYieldDivisor};
 };
 
 }  // namespace seqsplit

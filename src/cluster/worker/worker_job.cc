@@ -12,11 +12,11 @@ namespace {
 // A task measures its node's rate if reading the weights and importing the context, which cost the
 // same for a single token, are at most this share of its operations.
 constexpr double kMaxFixedOperationShare = 1.0 / 3;
-constexpr int kAdmissionOrderBitCount = 47;
 
-int64_t ComputePriority(wire::WorkClass work_class, int64_t admission_order) {
-  return (int64_t{work_class} << kAdmissionOrderBitCount) +
-         (admission_order & ((int64_t{1} << kAdmissionOrderBitCount) - 1));
+bool HasUrgentTask(const wire::JobAssignment& assignment) {
+  return std::ranges::any_of(assignment.tasks(), [](const wire::PlacedTask& task) {
+    return task.is_urgent() && Duration(task.predicted_finish_us()) <= kMaxStreamYieldTime;
+  });
 }
 
 // A task keeps its known tokens until it ends, and reads none of their top_logprobs.
@@ -29,10 +29,6 @@ std::vector<wire::Token> ParseKnownTokens(const SerializedTokens& serialized_tok
 
 }  // namespace
 
-wire::WorkClass DecodeWorkClass(int64_t priority) {
-  return static_cast<wire::WorkClass>(priority >> kAdmissionOrderBitCount);
-}
-
 WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files,
                      SpanExchange& exchange, NodeId gateway, const wire::JobAssignment& assignment)
     : context_(context),
@@ -42,7 +38,9 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
       gateway_(std::move(gateway)),
       job_id_(assignment.job_id()),
       work_class_(assignment.work_class()),
-      priority_(ComputePriority(work_class_, assignment.admission_order())),
+      priority_(DescribeAssignment(assignment).priority),
+      deadline_(context.GetTime() + DescribeAssignment(assignment).time_left),
+      is_urgent_(HasUrgentTask(assignment)),
       is_balancing_(assignment.is_balancing()),
       is_recovery_(!is_balancing_ && (work_class_ == wire::WORK_CLASS_RECOVERY ||
                                       !assignment.known_tokens().empty())),
@@ -58,8 +56,7 @@ WorkerJob::WorkerJob(SessionContext& context, SpanCache& cache, SpanFiles& files
     block_keys_.AppendToken(token.token_id());
   }
   origin_ = BuildSpanOrigin(*header_, block_keys_.GetKeys());
-  session_.is_temporary = header_->is_temporary() || work_class_ == wire::WORK_CLASS_FLEX ||
-                          work_class_ == wire::WORK_CLASS_SPECULATIVE;
+  session_.is_temporary = header_->is_temporary() || IsBackground();
 }
 
 void WorkerJob::StopTasks() {
@@ -100,7 +97,7 @@ void WorkerJob::StartTasks() {
                   .emits_rows_in_prefill = work_class_ == wire::WORK_CLASS_LONG_DEADLINE,
                   .known_tokens = ParseKnownTokens(tokens_),
                   .priority = priority_,
-                  .is_urgent = task.placed.is_urgent()});
+                  .is_background = IsBackground()});
   }
   for (const SessionSpans::Span& span : session_.spans) MarkAsWholeContext(*span.pin);
   if (HasSession()) KeepSessionFiles();
@@ -183,7 +180,8 @@ Result<SpanInput> WorkerJob::OpenInput(const wire::TaskInput& input, const SendO
   }
   SpanExchange::Fetch fetch{.span = cache_.PinSpan(identity, origin_, usable_end),
                             .source = input.source(),
-                            .order = order};
+                            .order = order,
+                            .can_wait = CanWait(work_class_)};
   return SpanInput{.fetch = exchange_.StartFetch(std::move(fetch)), .usable_end = usable_end};
 }
 

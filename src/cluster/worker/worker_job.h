@@ -10,6 +10,7 @@
 #include "cluster/heads/head_scheduler.h"
 #include "cluster/lease.h"
 #include "cluster/planner/cost_model.h"
+#include "cluster/prefill_order.h"
 #include "cluster/serialized_tokens.h"
 #include "cluster/spans/span_identity.h"
 #include "cluster/spans/span_input.h"
@@ -17,9 +18,6 @@
 #include "cluster/worker/standby_set.h"
 
 namespace seqsplit {
-
-// Returns the class of the job whose tasks and transfers have `priority`.
-wire::WorkClass DecodeWorkClass(int64_t priority);
 
 // This node's tasks of one placement. It connects them to the span exchange and to their gateway.
 // Its spans stay pinned until ReleaseSpans or its destruction.
@@ -80,11 +78,15 @@ class WorkerJob {
   // True if it continues a response that has lost or must leave its owner.
   bool IsRecovery() const { return is_recovery_; }
 
-  // Adds this job's sessions and backlog. The backlog counts work of `last_class` and earlier
-  // classes.
-  void AddLoad(WorkerLoad& load, wire::WorkClass last_class) const;
-  // Returns the remaining time of its prefill, as predicted or, if that is longer, as measured.
-  Duration ProjectBacklog() const;
+  void AddSessions(WorkerLoad& load) const;
+  // Returns the remaining time of its prefill: as predicted or, if that is longer, as measured and
+  // with `cpu_share` of the CPU.
+  Duration ProjectBacklog(double cpu_share = 1) const;
+  QueuedPrefill DescribePrefill() const;
+  // True if streams yield to its prefill even while it has time to spare.
+  bool IsUrgent() const { return is_urgent_; }
+  void ClearUrgency() { is_urgent_ = false; }
+  bool IsBackground() const { return seqsplit::IsBackground(work_class_); }
 
   // Appends the tasks that are decoding, or that have completed some layers of a prefill.
   void AddHeadCandidates(std::vector<HeadCandidate>& candidates) const;
@@ -155,6 +157,8 @@ class WorkerJob {
   uint64_t job_id_;
   wire::WorkClass work_class_;
   int64_t priority_;
+  Instant deadline_;
+  bool is_urgent_;
   bool is_balancing_;
   bool is_recovery_;
   SharedHeader header_;

@@ -46,20 +46,23 @@ void WorkerJob::SendReport() {
   for (const auto& [span, output] : outputs_) add_span(*output, {});
 }
 
-Duration WorkerJob::ProjectBacklog() const {
+Duration WorkerJob::ProjectBacklog(double cpu_share) const {
   Duration backlog{0};
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;
-    backlog += ScaleDuration(
-        std::max(Duration(task.placed.predicted_busy_us()), task.projected_compute_time),
-        task.remaining_share);
+    backlog += ScaleDuration(std::max(Duration(task.placed.predicted_busy_us()),
+                                      ScaleDuration(task.projected_compute_time, 1 / cpu_share)),
+                             task.remaining_share);
   }
   return backlog;
 }
 
-void WorkerJob::AddLoad(WorkerLoad& load, wire::WorkClass last_class) const {
-  if (work_class_ <= last_class && !IsAbandoned()) load.prefill_backlog += ProjectBacklog();
-  if (work_class_ == wire::WORK_CLASS_FLEX) return;  // Its decode is paused for other prefills.
+QueuedPrefill WorkerJob::DescribePrefill() const {
+  return {priority_, CanWait(work_class_), deadline_ - context_.GetTime()};
+}
+
+void WorkerJob::AddSessions(WorkerLoad& load) const {
+  if (IsBackground()) return;  // Its decode yields to all other work.
   for (const auto& [task_id, task] : tasks_) {
     if (task.has_ended) continue;
     if (task.placed.generates() && CountRemainingTokens() > 1) {

@@ -72,6 +72,7 @@ TEST_F(WorkerTest, RefusesASecondSchedulersJobThatWouldMissItsDeadline) {
 TEST_F(WorkerTest, GrantsAJobAheadOfWorkWithALongDeadline) {
   wire::JobAssignment yielding = MakeAssignment(1);
   yielding.set_work_class(wire::WORK_CLASS_LONG_DEADLINE);
+  yielding.set_deadline_us(60'000'000);
   EXPECT_EQ(Assign("n1", yielding), wire::JobReport::STATE_GRANTED);
   EXPECT_EQ(Assign("n1", MakeAssignment(2)), wire::JobReport::STATE_GRANTED);
   const auto& commands = core_.outbox.executor_commands;

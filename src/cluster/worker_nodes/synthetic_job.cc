@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "cluster/prefill_order.h"
 #include "cluster/spans/holding_set.h"
 #include "cluster/worker/worker.h"
 #include "plan/record.h"
@@ -36,8 +37,8 @@ std::optional<wire::JobAssignment> BuildSyntheticJob(SessionContext& context, co
 
     wire::JobAssignment assignment;
     assignment.set_job_id(context.CreateId());
-    assignment.set_work_class(wire::WORK_CLASS_LONG_DEADLINE);
-    assignment.set_admission_order(context.CreateAdmissionOrder());
+    SetDueTime(wire::WORK_CLASS_LONG_DEADLINE, context.CreateDueTime(context.default_deadline),
+               assignment);
     *assignment.mutable_tasks() = HoldingSet(request.plan, "").EncodePlacement(*placement).tasks();
     assignment.mutable_tasks(0)->set_node(worker);
     assignment.mutable_tasks(0)->set_is_urgent(false);

@@ -13,8 +13,8 @@ constexpr Duration kSourceLifetime = std::chrono::seconds(30);
 
 // A change of the other fields, which are estimates, can wait for the next refresh.
 auto GetLoadFields(const wire::NodeReport& report) {
-  return std::tuple(report.prefill_backlog_us(), report.generating_session_count(),
-                    report.memory_reserved_bytes());
+  return std::tuple(report.prefill_backlog_us(), report.yielding_backlog_us() > 0,
+                    report.generating_session_count(), report.memory_reserved_bytes());
 }
 
 }  // namespace

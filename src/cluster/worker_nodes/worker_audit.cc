@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/prefill_order.h"
 #include "cluster/spans/erasure_index.h"
 #include "cluster/spans/span_identity.h"
 #include "cluster/worker_nodes/synthetic_job.h"
@@ -265,12 +266,12 @@ wire::JobAssignment WorkerAudit::BuildRepetition(const Sample& sample) {
   assignment.set_is_balancing(true);  // With known tokens, it would get the memory of a recovery.
   if (!sample.promotion_time) {
     assignment.set_work_class(wire::WORK_CLASS_FLEX);
-    assignment.clear_admission_order();
-  } else if (assignment.work_class() <= wire::WORK_CLASS_DEADLINE) {
-    assignment.set_work_class(wire::WORK_CLASS_DEADLINE);
-    assignment.set_admission_order(context_.CreateAdmissionOrder());
+    assignment.clear_due_time_us();
+    assignment.clear_time_left_us();
   } else {
-    assignment.set_work_class(wire::WORK_CLASS_LONG_DEADLINE);
+    SetDueTime(CanWait(assignment.work_class()) ? wire::WORK_CLASS_LONG_DEADLINE
+                                                : wire::WORK_CLASS_DEADLINE,
+               context_.CreateDueTime(context_.default_deadline), assignment);
   }
   wire::ResponseHeader& header = *assignment.mutable_header();
   // With the job's principal, the repetition would replace the job as the owner of its spans.

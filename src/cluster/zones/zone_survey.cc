@@ -284,9 +284,10 @@ std::optional<NodeId> SurveySchedule::SelectNode(const ClusterView& view, Instan
     return entry.second.stores_records && view.IsResponsive(entry.first);
   };
   if (std::ranges::count_if(view.nodes, is_partner) < 2) return std::nullopt;
-  const bool is_idle = std::ranges::none_of(
-      std::views::values(view.nodes),
-      [](const NodeView& node) { return node.is_reachable && node.prefill_backlog > Duration(); });
+  const bool is_idle =
+      std::ranges::none_of(std::views::values(view.nodes), [](const NodeView& node) {
+        return node.is_reachable && node.GetTotalBacklog() > Duration();
+      });
   if (is_idle || !latest_idle_time_) latest_idle_time_ = now;
   if (!latest_survey_time_) latest_survey_time_ = now;
   std::erase_if(attempts_, [&](const auto& entry) { return !view.nodes.contains(entry.first); });
@@ -304,7 +305,7 @@ std::optional<NodeId> SurveySchedule::SelectNode(const ClusterView& view, Instan
         is_new ? now - attempt.time >= kStartDelay + attempt.failure_count * kRetryInterval
                : now - *latest_survey_time_ >= kRepetitionInterval;
     if (!is_due || node.topology.source == ZoneSource::kConfigured || !view.IsResponsive(id) ||
-        node.is_draining || node.prefill_backlog > Duration())
+        node.is_draining || node.GetTotalBacklog() > Duration())
       continue;
     const std::tuple rank =
         is_new ? std::tuple(false, !node.stores_records, -link_rate, id)

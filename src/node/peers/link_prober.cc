@@ -41,7 +41,7 @@ constexpr double kAgreementRatio = 0.8;
 
 bool IsAnyPrefillRunning(const ClusterView& view) {
   return std::ranges::any_of(view.nodes, [](const auto& entry) {
-    return entry.second.is_reachable && entry.second.prefill_backlog.count() > 0;
+    return entry.second.is_reachable && entry.second.GetTotalBacklog().count() > 0;
   });
 }
 

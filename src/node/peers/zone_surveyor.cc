@@ -78,7 +78,7 @@ asio::awaitable<void> ZoneSurveyor::RunSurvey(NodeId node) {
 asio::awaitable<double> ZoneSurveyor::MeasureFlows(std::vector<ProbeFlow> flows) {
   // A request that has started meanwhile gets the links first.
   const auto has_prefill = [&](const NodeId& node) {
-    return view_.IsReachable(node) && view_.nodes.at(node).prefill_backlog > Duration();
+    return view_.IsReachable(node) && view_.nodes.at(node).GetTotalBacklog() > Duration();
   };
   while (std::ranges::any_of(flows, has_prefill, &ProbeFlow::node) ||
          std::ranges::any_of(flows, has_prefill, &ProbeFlow::partner))

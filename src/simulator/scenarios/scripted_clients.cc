@@ -8,6 +8,8 @@ namespace {
 // A client gives up on a silent node after this time.
 constexpr Duration kFailoverDelay = std::chrono::milliseconds(750);
 
+// A gateway refuses an admitted request just before its deadline.
+constexpr Duration kRefusalMargin = std::chrono::milliseconds(100);
 constexpr double kMaxPredictionError = 0.15;
 
 double FindMedian(std::vector<double> values) {
@@ -102,6 +104,9 @@ void ScriptedClients::HandleEvent(const std::string& name, const ClientEvent& ev
     client.last_token_time = now;
   } else if (const auto* failure = std::get_if<CallFailed>(&event)) {
     client.error_code = failure->error.code;
+    const auto* call = std::get_if<GenerateCall>(&client.call);
+    client.has_missed_deadline = call != nullptr && client.token_count == 0 &&
+                                 now - client.start_time + kRefusalMargin > call->deadline;
     environment_.Log("client {} failed: {}", name, failure->error.message);
     trace_.AddLine(client.principal,
                    fmt::format("client {} failed: {}", name, DescribeError(failure->error)));
@@ -158,6 +163,7 @@ std::map<std::string, double> ScriptedClients::ComputeMetrics(const std::string&
     metrics["on_time"] += first_token_delay && !is_late;
     metrics["prefills"] += client.header && client.header->cached_token_count() == 0;
     metrics["late"] += is_late;
+    metrics["missed"] += client.has_missed_deadline;
     metrics["busy"] += client.error_code == ErrorCode::kBusy;
     metrics["failed"] += client.error_code && client.error_code != ErrorCode::kBusy;
     metrics["interrupted"] += client.error_code && client.token_count > 0;

@@ -28,6 +28,7 @@ class ScriptedClients {
     int reset_token_count = 0;  // token_count at the latest ResetMetrics.
     bool is_measured = true;    // False if it had ended by then.
     std::optional<ErrorCode> error_code;
+    bool has_missed_deadline = false;  // It was refused only at its deadline.
     bool has_ended = false;
     std::function<void()> end_handler;
   };

@@ -31,6 +31,7 @@ RequestTable::KeyClaim RequestTable::ClaimRetryKey(const RequestKey& key,
                                                    const wire::PlanRequest& request) {
   using enum KeyClaim::Outcome;
   if (request.retry_key().empty()) return {};
+  const bool has_claim = entries_.at(key).request.retry_key() == request.retry_key();
   std::optional<RequestKey> orphan;
   for (const auto& [other_key, entry] : entries_) {
     const wire::RequestLease& other = entry.request;
@@ -39,6 +40,10 @@ RequestTable::KeyClaim RequestTable::ClaimRetryKey(const RequestKey& key,
       if (other.response_id() != request.known_response_id())
         return {kDuplicate, other.response_id()};
     } else if (IsGatewayAlive(other_key.first, entry)) {
+      // Both have claimed the key if a gateway was silent meanwhile, and one of them must proceed.
+      if (has_claim && key < other_key && other.state() == wire::RequestLease::STATE_UNADMITTED)
+        continue;
+      StopWaiting(key);
       return {kDuplicate};
     } else if (other.state() == wire::RequestLease::STATE_ADMITTED &&
                other.prompt_token_count() == request.prompt_token_count()) {

@@ -40,6 +40,20 @@ TEST_F(RequestTableTest, PassesTheAdmissionOfASilentGatewayToOneRepetition) {
   EXPECT_EQ(ClaimKey().outcome, kDuplicate);
 }
 
+TEST_F(RequestTableTest, GrantsAKeyThatTwoRequestsClaimedDuringASilenceToOne) {
+  request_.set_retry_key("other");
+  const RequestKey first("n2", 1);
+  const RequestKey second("n2", 2);
+  view_.nodes["n2"].is_suspected = true;
+  for (const RequestKey& key : {first, second}) {
+    table_.NotePlanRequest(key);
+    ASSERT_EQ(table_.ClaimRetryKey(key, request_).outcome, kGranted);
+  }
+  view_.nodes["n2"].is_suspected = false;
+  EXPECT_EQ(table_.ClaimRetryKey(second, request_).outcome, kDuplicate);
+  EXPECT_EQ(table_.ClaimRetryKey(first, request_).outcome, kGranted);
+}
+
 TEST_F(RequestTableTest, PassesOnTheAdmissionOfARestartedGateway) {
   ++view_.nodes["n1"].incarnation;
   EXPECT_EQ(ClaimKey().outcome, kInherited);

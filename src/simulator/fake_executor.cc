@@ -225,8 +225,8 @@ void FakeExecutor::ScheduleWork() {
   wake_time_ = wake_time;
   process_.Schedule(wake_time - environment_.GetTime(), [this, wake_time] {
     if (wake_time != wake_time_) return;
-    wake_time_ = Duration::max();
     AdvanceWork();
+    wake_time_ = Duration::max();
     ScheduleWork();
   });
 }

@@ -146,6 +146,7 @@ ClusterView RecentProposals::PredictView(const RequestKey& key, const wire::Plan
       node.memory_reserved_bytes += task.memory_bytes();
       if (task.generates()) {
         AddSessionMemory(entry.proposal.placement(), task.node(), view);
+        if (IsBackground(entry.request.work_class())) continue;  // As in WorkerJob::AddSessions.
         ++node.generating_session_count;
         node.generating_context_token_count += entry.request.prompt_token_count();
       }

@@ -134,7 +134,8 @@ ClusterView RecentProposals::PredictView(const RequestKey& key, const wire::Plan
     if (precedes && entry.request_key != key)
       entry.link_reservations.AddBacklogs(now - entry.time, view.link_backlogs);
     const Duration delay =
-        entry.prefill_end_time - entry.time - Duration(entry.proposal.predicted_first_token_us());
+        entry.prefill_end_time - entry.time -
+        Duration(entry.proposal.placement().tasks().rbegin()->predicted_finish_us());
     for (const wire::PlacedTask& task : entry.proposal.placement().tasks()) {
       if (!view.nodes.contains(task.node())) continue;
       NodeView& node = view.nodes.at(task.node());

@@ -230,7 +230,7 @@ Duration Scheduler::GetDueTime(const wire::PlanRequest& request) const {
          std::max(Duration(request.deadline_us()), context_.default_deadline);
 }
 
-// A request that can wait keeps the slack for the short requests that will run ahead of it.
+// Returns how much longer a request takes because of the short ones that will run ahead of it.
 double Scheduler::PredictPreemptionFactor(const wire::PlanRequest& request) const {
   const std::span<const double> service_seconds = arrival_rate_.GetServiceSeconds();
   if (!CanWait(request.work_class()) || service_seconds.empty()) return 1;
@@ -318,7 +318,15 @@ wire::PlanReply Scheduler::ProposePlan(const RequestKey& key, const wire::PlanRe
   *encoded.mutable_placement() = holdings.EncodePlacement(proposal.placement);
   encoded.set_calibrated_accuracy(proposal.calibrated_accuracy);
   encoded.set_cached_token_count(proposal.cached_token_count);
-  encoded.set_predicted_first_token_us(proposal.predicted_first_token_time.count());
+  Duration first_token_time = proposal.predicted_first_token_time;
+  if (CanWait(request.work_class()) && !request.is_admitted()) {
+    // The gateway refuses a request whose prediction exceeds its deadline.
+    first_token_time =
+        std::min(ScaleDuration(first_token_time, PredictPreemptionFactor(request)),
+                 std::max(first_token_time,
+                          ScaleDuration(Duration(request.deadline_us()), 1 / kMinMarginFactor)));
+  }
+  encoded.set_predicted_first_token_us(first_token_time.count());
   encoded.set_prompt_index(index);
   encoded.set_selection_score(proposal.selection_score);
   encoded.set_due_time_us(due_time.count());

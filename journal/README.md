@@ -38,6 +38,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 
 - [Decoding at the memory bandwidth](decode-balance.md)
 - [Decode beside a prefill](decode-beside-prefill.md)
+- [Scheduling by due times](due-times.md)
 - [Decode inside a prefill's products](interleaved-decode.md)
 - [Speculation by prompt lookup](prompt-lookup.md)
 - [Speculation with a draft model](draft-model-speculation.md)

@@ -220,7 +220,7 @@ def run_stream(load: Load) -> None:
     stream = load.start_read(SESSION_TOKEN_COUNT, text[: len(text) // 8])
     wait_until(lambda: stream.has_ended or stream.token_times_s)
     observe_streams("stream alone", [stream], duration_s)
-    flex = {"service_tier": "flex", "deadline_ms": 3_600_000}
+    flex: dict[str, Any] = {"service_tier": "flex", "deadline_ms": 3_600_000}
     for name, start in (("flex", lambda: load.start_read(**flex)), ("whole", load.start_read)):
         stop = threading.Event()
         reads = load.start_repeating(start, stop)

@@ -211,6 +211,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [The tests failed on a new machine](unpinned-test-dependencies.md)
 - [A client without a key exhausted a node's memory](unbounded-read-buffer.md)
 - [An Idempotency-Key returned the answer to another request](idempotency-fingerprint.md)
+- [Two requests with one key waited for each other](two-claims-of-one-key.md)
 - [`previous_response_id` changed earlier messages](restored-messages.md)
 - [A restarted scheduler planned below a confirmed floor](stale-scheduler-floor.md)
 - [A follow-up extended a compressed plan past its measured lengths](follow-up-past-measured-lengths.md)

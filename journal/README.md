@@ -124,6 +124,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Spans as the one transfer mechanism](spans-as-the-one-transfer-mechanism.md)
 - [One ledger for a node's memory](memory-ledger.md)
 - [Attending from the encoded spans](attending-from-encoded-spans.md)
+- [Decoding span blocks for a step](fast-span-decoding.md)
 - [One memory bound for requests, embeddings and the draft model](one-memory-bound.md)
 - [Resident memory](resident-memory.md)
 - [Spans on disk](spans-on-disk.md)

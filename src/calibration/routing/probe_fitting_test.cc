@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "base/json_fields.h"
 #include "calibration/routing/logistic_regression.h"
 #include "plan/calibration.h"
+#include "plan/routing_heads.h"
 #include "selection/routing/request_router.h"
 
 namespace seqsplit {
@@ -31,6 +33,19 @@ TEST(ProbeFittingTest, ProbeOfRandomWeightsFailsItsCheckAndIsNotUsed) {
   const auto probe = ParseCalibrationTable(FormatCalibrationTable(table)).value().routing_probe;
   ASSERT_THAT(probe, testing::Pointee(*table.routing_probe));
   EXPECT_FALSE(RequestRouter(model, 1).BuildRoutingOptions(probe, "").classify_requests);
+}
+
+TEST(ProbeFittingTest, WholeDocumentHeadsAreStoredApartFromThoseOfRelease03) {
+  const ModelShape shape = LoadModel("random:tiny").value()->config.shape;
+  RoutingProbe probe = BuildTimingRoutingProbe(shape);
+  std::vector<ProbeHead>& heads = probe.request_probe.heads;
+  heads.resize(kRequestHeadCount + kWholeDocumentHeadCount, heads.front());
+  const nlohmann::json json = EncodeRoutingProbe(probe);
+  EXPECT_EQ(json["request_probe"]["heads"].size(), 6);
+  EXPECT_THAT(DecodeRoutingProbe(JsonFields(json, "probe")), testing::Pointee(probe));
+  EXPECT_TRUE(probe.IsUsable(shape));
+  heads.pop_back();
+  EXPECT_FALSE(probe.IsUsable(shape));
 }
 
 TEST(ProbeFittingTest, InterruptionIsAnErrorAndNoFailedCheck) {

@@ -5,7 +5,7 @@ import json
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, build_chat_body, read_events
 from local_cluster import LocalCluster, run_seqsplit, wait_until
-from routing_benchmark.layouts import build_page_content
+from routing_benchmark.layouts import DIGEST_NOTE, build_page_content
 
 from answers.test_passages import decode_kept_text, read_record
 
@@ -73,6 +73,7 @@ def test_largest_permitted_digest_is_read_and_scope_reads_everything(tmp_path):
 
         def read_digest():
             reply = node.request_json(CHAT_PATH, build_request(deadline_ms=60000))
+            assert reply["seqsplit"]["read_kind"] == "digest"
             return decode_kept_text(read_record(cluster, reply))
 
         digest = read_digest()
@@ -81,6 +82,8 @@ def test_largest_permitted_digest_is_read_and_scope_reads_everything(tmp_path):
         assert "Summarize it." in digest
         error = node.request_json(CHAT_PATH, build_request(scope="whole"), 400)["error"]
         assert error["code"] == "context_length_exceeded"
+        error = node.request_json(CHAT_PATH, build_request(deadline_ms=1), 422)["error"]
+        assert DIGEST_NOTE in error["message"]
         cluster.run_command("settings", "selection_floor=0.98")
         wait_until(lambda: len(read_digest()) <= 0.08 * SCORED_TOKEN_COUNT)
 

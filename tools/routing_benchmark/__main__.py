@@ -11,7 +11,7 @@ from typing import Any
 
 from seqsplit_client import Client
 
-from routing_benchmark.layouts import LAYOUTS, find_selection_obstacle
+from routing_benchmark.layouts import DIGEST_NOTE, LAYOUTS, find_selection_obstacle
 
 TOOL_DIRECTORY = Path(__file__).resolve().parent
 DEFAULT_DOCUMENT_NAME = "supply-agreement.txt"
@@ -40,6 +40,7 @@ def measure_layout(
     scopes = []
     selections: dict[str, list[bool]] = defaultdict(list)
     times_ms = []
+    digest_count = 0
     for entry in entries:
         path = documents_directory / entry.get("contract", DEFAULT_DOCUMENT_NAME)
         content = LAYOUTS[layout](path.read_text("utf-8-sig"), entry["request"])
@@ -47,11 +48,15 @@ def measure_layout(
         obstacle = find_selection_obstacle(client, [{"role": "user", "content": content}])
         times_ms.append(1000 * (time.monotonic() - start_time_s))
         scopes.append("whole" if obstacle else "passages")
+        digest_count += obstacle == DIGEST_NOTE
         selections[entry["needs"]].append(not obstacle)
         if scopes[-1] != entry["needs"]:
             print(f"  {entry['request']!r}: {obstacle or 'selected'}")
     counts = [f"{sum(values)} of {len(values)} {needs}" for needs, values in selections.items()]
-    print(f"{layout}: selected {', '.join(counts)}; median {statistics.median(times_ms):.0f} ms")
+    print(
+        f"{layout}: passages for {', '.join(counts)}; {digest_count} digests; "
+        f"median {statistics.median(times_ms):.0f} ms"
+    )
     return scopes
 
 

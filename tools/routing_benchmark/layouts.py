@@ -8,6 +8,7 @@ from seqsplit_client import ApiError, Client
 
 Content = str | list[dict[str, Any]]
 OBSTACLE_PREFIX = "(no passages were selected: "
+DIGEST_NOTE = "a digest was selected"
 
 
 def build_page_content(document: str, request: str) -> Content:
@@ -31,7 +32,7 @@ LAYOUTS: dict[str, Callable[[str, str], Content]] = {
 
 
 def find_selection_obstacle(client: Client, messages: Sequence[Mapping[str, Any]]) -> str | None:
-    """Returns why the prompt must be read whole, or None if passages can be selected.
+    """Returns why the prompt must be read whole, DIGEST_NOTE, or None for passages.
 
     No prompt meets a deadline of 1 ms, so the refusal states the decision without any prefill.
     """
@@ -41,5 +42,7 @@ def find_selection_obstacle(client: Client, messages: Sequence[Mapping[str, Any]
     except ApiError as error:
         if error.code != "deadline_unreachable":
             raise
+        if DIGEST_NOTE in str(error):
+            return DIGEST_NOTE
         return str(error).partition(OBSTACLE_PREFIX)[2].removesuffix(")") or None
     raise ValueError("the cluster met a deadline_ms of 1, so its decision is unknown")

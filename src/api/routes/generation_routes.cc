@@ -164,14 +164,17 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   co_await WarnIfThinkingIsUnavailable(context, request);
   for (const std::string& warning : request.structure_request.warnings) context.AddWarning(warning);
   const ToolPrefix tool_prefix(request);
-  std::string selection_obstacle;
+  std::string refusal_note;
   bool is_selection_interrupted = false;
   const auto list_variants = [&, limits = context.deadline->BuildEmbeddingLimits()](
                                  std::span<const TokenId> prompt, PassageOptions options) {
     options.limits = limits;
     PromptVariantList list = ListPromptVariants(context, prompt, options);
     is_selection_interrupted |= list.is_interrupted;
-    selection_obstacle = list.selection_obstacle;
+    refusal_note = !list.selection_obstacle.empty()
+                       ? fmt::format(" (no passages were selected: {})", list.selection_obstacle)
+                   : list.selects_digest ? " (a digest was selected)"
+                                         : "";
     return list;
   };
   const size_t encoder_byte_count = EstimateEncoderBytes(context, request);
@@ -221,9 +224,8 @@ RouteResult GenerateAnswer(RequestContext& context, GenerationRequest request,
   if (!context.deadline->StopTimer()) co_return MakePreparationRefusal();
   ApiResult<HttpResponse> response =
       co_await DeliverAnswers(context, std::move(calls), format, is_streamed);
-  if (!response && response.error().suggested_deadline.count() > 0 && !selection_obstacle.empty()) {
-    response.error().message += fmt::format(" (no passages were selected: {})", selection_obstacle);
-  }
+  if (!response && response.error().suggested_deadline.count() > 0)
+    response.error().message += refusal_note;
   is_erasure_needed &= !response;
   if (!response) co_await tool_prefix.CacheAfterRefusal(context, response.error());
   co_return response;

@@ -29,6 +29,7 @@ The other holders of a lock commit by a manifest, and needed no slot: the next h
 With three real nodes and a pause of 2 s, each of 16 attempts left a file. Before, the first attempt left none.
 `PausedChangeTest` pauses a replacement or a deletion before each of its calls in turn, with and without a backup's hold.
 
-**Cost.** A deletion now takes a Paxos slot, so it shares the capacity of the ordered changes.
+**Cost.** A deletion now takes a Paxos slot, so it shares the capacity of the ordered changes. Twelve people who delete through three nodes got 20, 16 and 16 deletions a second, against 38, 32 and 39 before, in alternating runs on two CPUs of a busy host.
+The new program's API code was compiled without optimization, so that overstates the cost. Several changes in one slot would remove it.
 
 **Limit.** A node of release 0.3.1 still commits by a manifest, so a pause of such a node keeps the bug until its upgrade.

@@ -115,6 +115,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Measuring each node's link](link-measurement.md)
 - [Zones: shared channels and uplinks](zones.md)
 - [Links under load](links-under-load.md)
+- [Leases and `/health` on a saturated CPU](saturated-cpus.md)
+- [Paths that drop full-size packets](small-segments.md)
 - [A round trip that rises while a connection is open](rising-round-trip.md)
 - [Addresses and certificates](addresses-and-certificates.md)
 - [Lent machines as workers](worker-nodes.md)
@@ -172,6 +174,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 ## API, page and documents
 
 - [The HTTP API](http-api.md)
+- [Keep-alive comments that line-counting clients accept](keep-alive-comments.md)
+- [When a prefill stops without its client](discarded-reads.md)
 - [Parsing off the I/O threads](request-parsing.md)
 - [The page, `ask` and citations](page-and-citations.md)
 - [A source on its original PDF page](original-pages.md)

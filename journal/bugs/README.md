@@ -694,3 +694,7 @@ Each entry records one bug: its cause, the fixes that were tried, and its test.
 - [A survivor erases an archived file that was moved after the backup](survivor-erases-a-moved-file.md)
 - [A paused node finished a replacement after its successor was gone](paused-replacement-erased-the-last-version.md)
 - [A paused node runs the later steps of an abandoned request (open)](paused-node-ran-later-steps.md)
+- [A system message with the time made each retry cost a prefill](changing-system-message-defeated-the-tool-cache.md)
+- [Defaults ignored a container's limits, and the hub's rules for tokens](defaults-ignored-container-limits.md)
+- [An `item_reference` was refused](item-reference-was-refused.md)
+- [A stream waited forever for a full disk](stream-waited-forever-for-a-full-disk.md)

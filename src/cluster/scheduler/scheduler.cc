@@ -88,19 +88,44 @@ void Scheduler::HandleMessage(const NodeId& sender, const wire::SessionMessage& 
     context_.AddMessage(sender).mutable_cache_update_ack()->set_update_id(update_id);
   if (message.has_request_lease()) HandleLease(sender, message.request_lease());
   if (message.has_move_refusal()) balancer_.HandleRefusal(sender, message.move_refusal().target());
-  if (message.has_plan_request()) {
-    const wire::PlanRequest& request = message.plan_request();
-    wire::PlanReply reply = AnswerRequest({sender, request.request_number()}, request);
-    if (reply.has_refusal()) requests_.StopWaiting({sender, request.request_number()});
-    reply.set_request_id(request.request_id());
-    *context_.AddMessage(sender).mutable_plan_reply() = std::move(reply);
+  if (message.has_plan_request())
+    HandleRequest({sender, message.plan_request().request_number()}, message.plan_request());
+  if (message.has_plan_request() || message.has_request_lease()) AnswerWaitingRequests();
+}
+
+void Scheduler::HandleRequest(const RequestKey& key, const wire::PlanRequest& request) {
+  std::optional<wire::PlanReply> reply = AnswerRequest(key, request);
+  if (!reply) return;
+  if (reply->has_refusal()) {
+    requests_.StopWaiting(key);
+    window_.ReleaseSlot(key);
   }
+  SendReply(key, request, *std::move(reply));
+}
+
+// A refusal frees a slot, which the next tick gives away. That bounds the planning in one input.
+void Scheduler::AnswerWaitingRequests() {
+  for (const auto& [key, request, has_slot] : window_.TakeDecisions()) {
+    if (!context_.view.nodes.contains(key.first)) continue;
+    if (has_slot) {
+      HandleRequest(key, request);
+    } else {
+      SendReply(key, request, EncodeBusyRefusal("the requests ahead would take the deadline"));
+    }
+  }
+}
+
+void Scheduler::SendReply(const RequestKey& key, const wire::PlanRequest& request,
+                          wire::PlanReply reply) {
+  reply.set_request_id(request.request_id());
+  *context_.AddMessage(key.first).mutable_plan_reply() = std::move(reply);
 }
 
 void Scheduler::HandleLease(const NodeId& gateway, const wire::RequestLease& lease) {
   context_.core.NoteScheduleTime(Duration(lease.admission_order()));
   requests_.HandleLease(gateway, lease);
   proposals_.HandleLease(gateway, lease);
+  window_.HandleLease({gateway, lease.request_number()}, lease);
   // Fixed delays dominate the error of a short request.
   if (Duration(lease.predicted_first_token_us()) <= context_.default_deadline / 3) return;
   prediction_errors_.RecordOutcome(context_.GetTime(), gateway, lease.request_number(),
@@ -108,7 +133,8 @@ void Scheduler::HandleLease(const NodeId& gateway, const wire::RequestLease& lea
                                        static_cast<double>(lease.predicted_first_token_us()));
 }
 
-wire::PlanReply Scheduler::AnswerRequest(const RequestKey& key, wire::PlanRequest request) {
+std::optional<wire::PlanReply> Scheduler::AnswerRequest(const RequestKey& key,
+                                                        wire::PlanRequest request) {
   for (const RecentProposals::Entry& entry : proposals_.GetEntries()) {
     if (entry.request_key != key || entry.request.request_id() != request.request_id()) continue;
     wire::PlanReply reply;
@@ -136,8 +162,13 @@ wire::PlanReply Scheduler::AnswerRequest(const RequestKey& key, wire::PlanReques
       (is_queued && !NeedsFlexWork()))
     return EncodeDeferral(claim.response_id);
   request.set_is_admitted(claim.outcome == kInherited);
-  if (request.is_admitted() || !requests_.HasInterruptedStream()) return ProposePlan(key, request);
-  return can_wait ? EncodeDeferral() : EncodeBusyRefusal("an interrupted answer waits for memory");
+  if (request.is_admitted()) return ProposePlan(key, request);
+  if (requests_.HasInterruptedStream()) {
+    return can_wait ? EncodeDeferral()
+                    : EncodeBusyRefusal("an interrupted answer waits for memory");
+  }
+  if (!can_wait && !window_.ClaimSlot(key, request)) return std::nullopt;
+  return ProposePlan(key, request);
 }
 
 bool Scheduler::NeedsFlexWork() const {
@@ -456,6 +487,7 @@ void Scheduler::HandleTick() {
   const Instant now = context_.GetTime();
   if (start_unix_ms_ == 0) start_unix_ms_ = context_.core.unix_ms;
   healthy_rates_.RecordNewWorkers(context_.view, now);
+  AnswerWaitingRequests();
   if (now < next_review_time_) return;
   next_review_time_ = now + context_.timing.progress_interval;
   fair_share_.HandleTick();

@@ -7,6 +7,7 @@
 #include "cluster/planner/admission_margin.h"
 #include "cluster/planner/arrival_rate.h"
 #include "cluster/planner/prompt_choice.h"
+#include "cluster/scheduler/admission_window.h"
 #include "cluster/scheduler/fair_share.h"
 #include "cluster/scheduler/healthy_rates.h"
 #include "cluster/scheduler/recent_proposals.h"
@@ -43,8 +44,11 @@ class Scheduler {
   };
 
   void HandleLease(const NodeId& gateway, const wire::RequestLease& lease);
-  // The replies of these lack their request_id.
-  wire::PlanReply AnswerRequest(const RequestKey& key, wire::PlanRequest request);
+  void HandleRequest(const RequestKey& key, const wire::PlanRequest& request);
+  void AnswerWaitingRequests();
+  void SendReply(const RequestKey& key, const wire::PlanRequest& request, wire::PlanReply reply);
+  // The replies of these lack their request_id. A request that waits for a slot gets none yet.
+  std::optional<wire::PlanReply> AnswerRequest(const RequestKey& key, wire::PlanRequest request);
   wire::PlanRequest DiscardKeptTasksIfFaster(const RequestKey& key,
                                              wire::PlanRequest request) const;
   wire::PlanReply ProposePlan(const RequestKey& key, const wire::PlanRequest& request);
@@ -70,6 +74,7 @@ class Scheduler {
 
   SessionContext& context_;
   RequestTable requests_{context_};
+  AdmissionWindow window_{context_};
   RecentProposals proposals_{context_};
   SessionBalancer balancer_{context_};
   SpanDirectory directory_;

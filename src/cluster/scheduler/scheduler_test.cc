@@ -41,6 +41,86 @@ TEST_F(SchedulerTest, RefusesABurstBeforeHeartbeatsReportIt) {
   EXPECT_GT(reply.refusal().retry_after_us(), 0);
 }
 
+// Every prediction is a few milliseconds, but the cluster delivers a first token every 100 ms.
+class OverloadTest : public SchedulerTest {
+ protected:
+  struct Outcome {
+    int on_time_count = 0;
+    int late_count = 0;
+    int early_refusal_count = 0;  // Within half of the deadline.
+  };
+
+  Outcome RunBurst(int request_count) {
+    constexpr Duration kDeadline = std::chrono::seconds(4);
+    for (auto& [id, node] : view_.nodes) node.memory_budget_bytes = 0;
+    const Instant start_time = core_.now;
+    std::map<uint64_t, wire::SessionMessage> unanswered;
+    for (int index = 0; index < request_count; ++index) {
+      wire::PlanRequest& request = *unanswered[context_.CreateId()].mutable_plan_request();
+      request.set_principal(fmt::format("person{}", index));
+      request.set_prompt_token_count(8);
+      request.set_max_answer_token_count(1);
+      request.set_work_class(wire::WORK_CLASS_DEADLINE);
+    }
+    Outcome outcome;
+    std::deque<uint64_t> admitted;
+    const auto send_lease = [&](uint64_t id, wire::RequestLease::State state) {
+      wire::SessionMessage message;
+      message.mutable_request_lease()->set_request_number(id);
+      message.mutable_request_lease()->set_proposal_id(id);
+      message.mutable_request_lease()->set_state(state);
+      scheduler_.HandleMessage("n1", message);
+    };
+    for (int step = 0; !unanswered.empty() || !admitted.empty(); ++step) {
+      const Duration elapsed = core_.now - start_time;
+      if (step % 5 == 0) {
+        for (const uint64_t id : admitted) send_lease(id, wire::RequestLease::STATE_ADMITTED);
+        for (auto& [id, message] : unanswered) {
+          message.mutable_plan_request()->set_request_id(id);
+          message.mutable_plan_request()->set_request_number(id);
+          message.mutable_plan_request()->set_deadline_us((kDeadline - elapsed).count());
+          scheduler_.HandleMessage("n1", message);
+        }
+      }
+      if (!admitted.empty()) {
+        ++(elapsed <= kDeadline ? outcome.on_time_count : outcome.late_count);
+        send_lease(admitted.front(), wire::RequestLease::STATE_RELEASED);
+        admitted.pop_front();
+      }
+      scheduler_.HandleTick();
+      for (const wire::PlanReply& reply : TakePlanReplies()) {
+        if (unanswered.erase(reply.request_id()) == 0) continue;
+        if (reply.has_proposal()) admitted.push_back(reply.request_id());
+        if (reply.has_refusal() && elapsed <= kDeadline / 2) ++outcome.early_refusal_count;
+      }
+      core_.now += std::chrono::milliseconds(100);
+    }
+    core_.now += std::chrono::minutes(1);
+    scheduler_.HandleTick();
+    return outcome;
+  }
+
+  std::vector<wire::PlanReply> TakePlanReplies() {
+    std::vector<wire::PlanReply> replies;
+    for (const OutgoingMessage& message : TakeMessages(wire::SessionMessage::kPlanReply))
+      replies.push_back(message.envelope.session().plan_reply());
+    return replies;
+  }
+};
+
+TEST_F(OverloadTest, AdmitsAllOfABurstThatTheClusterServesInTime) {
+  EXPECT_EQ(RunBurst(34).on_time_count, 34);
+}
+
+TEST_F(OverloadTest, RefusesTheExcessEarlyAlthoughItsPredictionsAreShort) {
+  for (const int request_count : {100, 400}) {
+    const Outcome outcome = RunBurst(request_count);
+    EXPECT_GE(outcome.on_time_count, 36);
+    EXPECT_LE(outcome.late_count, 2);
+    EXPECT_GE(outcome.early_refusal_count, request_count - 50);
+  }
+}
+
 TEST_F(SchedulerTest, RemembersAWorkerThatWasAttachedForOneTick) {
   NodeView worker = view_.nodes.at("n0");
   worker.stores_records = false;

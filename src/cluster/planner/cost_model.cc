@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "cluster/view.h"
 #include "plan/chunk_layout.h"
 #include "plan/token_ranges.h"
 
@@ -41,6 +42,14 @@ double CountIndexBytesPerToken(const SequenceLayout& layout) {
       byte_count += sizeof(float) * (1.0 + 2 * encoding.GetRowCount());
   }
   return byte_count / kBlockTokenCount;
+}
+
+// Returns the share of kWeightReadTokenCount that applies to `node`. A weight takes two operations
+// for each token, and is read at half of the bandwidth; see journal/short-prompt-predictions.md.
+double ComputeWeightReadShare(const NodeView& node) {
+  if (node.operations_per_second <= 0 || node.memory_bytes_per_second <= 0) return 1;
+  return std::min(node.operations_per_second / node.memory_bytes_per_second / kWeightReadTokenCount,
+                  1.0);
 }
 
 double CountProjectionWeights(const ModelShape& shape, int layer) {
@@ -245,6 +254,15 @@ LayerOperations CostModel::CountLayerOperations(const TaskExtent& task, int laye
 double CostModel::CountOperations(const TaskExtent& task) const {
   return CountWholeLayers(task, GetProfile(task).total_without_last).GetTotal() +
          CountWholeLayers(task, GetProfile(task).layers.back()).before_send;
+}
+
+double CostModel::CountSavedOperations(const NodeView& node) const {
+  return (1 - ComputeWeightReadShare(node)) * kWeightReadTokenCount *
+         (open_.total.projection_operations + open_.total_without_last.feed_forward_operations);
+}
+
+double CostModel::CountLogitOperations(const NodeView& node) const {
+  return ComputeWeightReadShare(node) * logit_operations_;
 }
 
 double CostModel::GetAttendedShare() const {

@@ -11,6 +11,8 @@
 
 namespace seqsplit {
 
+struct NodeView;
+
 // NodeView::operations_per_second as a share of the machine's int8 peak, until a prefill measures
 // it.
 inline constexpr double kPrefillShareOfPeak = 0.75;
@@ -54,9 +56,13 @@ class CostModel {
   // Returns the sum of CountLayerOperations over all layers, in constant time.
   double CountOperations(const TaskExtent& task) const;
 
+  // Returns the part of every task's CountOperations that `node` saves, because it reads the
+  // weights in fewer operations' time than a typical machine.
+  double CountSavedOperations(const NodeView& node) const;
+
   // Returns the operations of one token's logits, with those of the layers that share keys and
   // values.
-  double CountLogitOperations() const { return logit_operations_; }
+  double CountLogitOperations(const NodeView& node) const;
 
   // These estimates take constant time. They differ from plan/chunk_layout.h only for a span that
   // starts inside the prefix or has a partial block.

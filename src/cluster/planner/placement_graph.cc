@@ -15,6 +15,10 @@ constexpr double kHopPenaltyShare = 0.05;
 // The commit of the first token on two machines, and its delivery.
 constexpr double kDeliverySeconds = 0.025;
 
+double GetDeliverySeconds(const NodeCapacity& owner) {
+  return owner.latency_seconds + kDeliverySeconds;
+}
+
 }  // namespace
 
 PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
@@ -59,8 +63,14 @@ PlacementGraph::PlacementGraph(const Plan& plan, const CostModel& cost_model,
     free_seconds[node_index] = layout_[task_index].finish_seconds;
   }
   const NodeCapacity& owner = nodes[layout_.back().node_index];
-  layout_.back().finish_seconds += cost_model.CountLogitOperations() / owner.operations_per_second +
-                                   owner.latency_seconds + kDeliverySeconds;
+  layout_.back().finish_seconds +=
+      cost_model.CountLogitOperations(*owner.view) / owner.operations_per_second +
+      GetDeliverySeconds(owner);
+}
+
+double PlacementGraph::CountNodeOperations(size_t task_index) const {
+  return CountTransferOperations(task_index) -
+         cost_model_->CountSavedOperations(*nodes_[layout_[task_index].node_index].view);
 }
 
 const PlacementGraph::Copy* PlacementGraph::FindCopy(std::span<const Copy> copies, int node_index) {
@@ -227,15 +237,18 @@ Placement PlacementGraph::BuildPlacement() const {
     const NodeCapacity& node = nodes_[task.node_index];
     start_seconds = std::max(start_seconds, start_seconds_[task_index]);
     const double compute_seconds =
-        (cost_model_->CountOperations(task.extent) + CountTransferOperations(task_index)) /
+        (cost_model_->CountOperations(task.extent) + CountNodeOperations(task_index)) /
         node.operations_per_second;
+    // The owner starts its next task while the first token is delivered.
+    const double end_seconds =
+        task.finish_seconds - (task_index + 1 == layout_.size() ? GetDeliverySeconds(node) : 0);
     PlacedTask& placed = placement.tasks.emplace_back(PlacedTask{
         .node = *node.id,
         .range = task.extent.range,
         .predicted_finish_time = ConvertToDuration(task.finish_seconds),
         .predicted_compute_time = ConvertToDuration(compute_seconds),
         .predicted_busy_time =
-            ConvertToDuration(std::max(task.finish_seconds - start_seconds, compute_seconds)),
+            ConvertToDuration(std::max(end_seconds - start_seconds, compute_seconds)),
         .predicted_send_time =
             ConvertToDuration(GetTaskLinkLoad(task_index).sent_bytes / node.send_bytes_per_second),
         .memory_bytes = static_cast<int64_t>(EstimateTaskBytes(task_index)),

@@ -90,6 +90,8 @@ class PlacementGraph {
   LinkLoad& GetLinkLoad(const Copy& copy, int node_index);
   const LinkLoad& GetTaskLinkLoad(size_t task_index) const;
   double CountTransferOperations(size_t task_index) const;
+  // Returns what the task's node adds to CostModel::CountOperations. It can be negative.
+  double CountNodeOperations(size_t task_index) const;
   const SharedLinks& GetSharedLinks() const { return *nodes_.front().shared_links; }
   // Returns the load of the busiest shared link to `copy`, with `added_bytes` more on that path.
   double ComputePathSeconds(int source_index, const Copy& copy, double added_bytes) const;

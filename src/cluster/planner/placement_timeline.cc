@@ -89,7 +89,7 @@ void PlacementGraph::SimulateTask(int task_index) {
   const int output_offset = AllocateArrivals();
   const double seconds_per_operation = PredictSlowdown(static_cast<double>(layout_.size())) /
                                        nodes_[task.node_index].operations_per_second;
-  const double transfer_operations = CountTransferOperations(task_index) / layer_count;
+  const double node_operations = CountNodeOperations(task_index) / layer_count;
   double seconds = start_seconds_[task_index];
   for (int layer = 0; layer < layer_count; ++layer) {
     const LayerOperations operations = cost_model_->CountLayerOperations(task.extent, layer);
@@ -100,7 +100,7 @@ void PlacementGraph::SimulateTask(int task_index) {
     if (layer + 1 < layer_count || &task == &layout_.back()) {
       seconds = std::max(seconds, input_seconds[layer]);
     }
-    seconds += (operations.after_receive + transfer_operations) * seconds_per_operation;
+    seconds += (operations.after_receive + node_operations) * seconds_per_operation;
   }
   task.finish_seconds = seconds;
   for (Span& span : spans_) {

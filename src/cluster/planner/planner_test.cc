@@ -4,6 +4,7 @@
 
 #include "cluster/planner/admission_margin.h"
 #include "cluster/planner/cost_model.h"
+#include "cluster/planner/node_capacity.h"
 #include "cluster/planner/planner_test_support.h"
 #include "plan/chunk_layout.h"
 
@@ -223,6 +224,15 @@ TEST_F(PlannerTest, ShortPromptRunsOnOneFreeNode) {
   ASSERT_EQ(proposal.placement.tasks.size(), 1);
   EXPECT_NE(proposal.placement.tasks[0].node, "n0");
   EXPECT_EQ(proposal.calibrated_accuracy, 1);
+}
+
+// One thread with these rates computed 40 tokens of this shape in 55 ms, and their logits in
+// 4 ms; see journal/short-prompt-predictions.md.
+TEST_F(PlannerTest, ShortPromptOccupiesOneThreadForItsMeasuredTime) {
+  view_ = {};
+  AddNode(view_, "n0", 10000, 5.5e11).memory_bytes_per_second = 2.85e10;
+  const Placement placement = Propose(MakeRequest(40)).placement;
+  EXPECT_NEAR(ConvertToSeconds(placement.tasks[0].predicted_busy_time), 0.059, 0.009);
 }
 
 TEST_F(PlannerTest, TableOfAnotherModelGivesOnlyLosslessPlans) {

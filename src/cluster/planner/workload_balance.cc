@@ -161,7 +161,7 @@ class Balancer {
         (is_in_open_slice ? 0 : cost_model_.EstimateSummaryBytes(task.range, !sends_rows)) +
         (sends_rows ? cost_model_.GetRowBytesPerToken() * task.range.GetLength() : 0);
     const double operation_count =
-        cost_model_.CountOperations(task) +
+        cost_model_.CountOperations(task) - cost_model_.CountSavedOperations(*node.view) +
         node.operations_per_transferred_byte * (sent_bytes + CountMissingBytes(task, node));
     return start_seconds_[position] +
            std::max(operation_count / node.operations_per_second,

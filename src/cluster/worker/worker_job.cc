@@ -280,10 +280,10 @@ std::optional<PrefillSample> WorkerJob::HandleLayer(const LayerCompleted& event)
       progress.compute_us() <= 0) {
     return std::nullopt;
   }
-  return PrefillSample{
-      (operation_count + 1e9 * static_cast<double>(task.placed.transfer_giga_operations())) /
-          ConvertToSeconds(task.projected_compute_time),
-      Duration(progress.compute_us()), context_.GetTime()};
+  return PrefillSample{(operation_count - cost_model_->CountSavedOperations(context_.GetSelf()) +
+                        1e9 * static_cast<double>(task.placed.transfer_giga_operations())) /
+                           ConvertToSeconds(task.projected_compute_time),
+                       Duration(progress.compute_us()), context_.GetTime()};
 }
 
 bool WorkerJob::ChangeGateway(const NodeId& gateway, const wire::JobAssignment& assignment) {

@@ -90,6 +90,8 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Exact plans where a loss gains little](exact-plans-where-loss-gains-little.md)
 - [Selection by default, and stating what was read](selection-by-default.md)
 - [Predicting the office mix](predicting-the-office-mix.md)
+- [A window for admissions](admission-window.md)
+- [Predictions for short prompts](short-prompt-predictions.md)
 - [Embedding a document on several machines](distributed-embedding.md)
 
 ## Planning and admission

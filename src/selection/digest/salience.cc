@@ -40,8 +40,7 @@ constexpr std::string_view kFeaturePatterns[] = {
     "insurance",
     R"(\bpay|\bfees?\b|price|royalt|refund|\brent\b|salary)",
     "exclusiv|compet|solicit",
-    "minimum|exceed|limited to "
-    "the|maximum|penalt|forfeit|liquidated|non-?refundable|irrevocabl|perpetu",
+    R"(minimum|exceed|limited to the|maximum|penalt|forfeit|liquidated|non-?refundable|irrevocabl|perpetu)",
     R"(" (?:shall )?(?:means?|has the meaning))",
     "governed by|arbitrat",
     "hereby (?:grants|appoints|assigns)|agrees to (?:provide|sell|purchase|pay)",

@@ -94,7 +94,8 @@ so an uncertain request gets a digest that is mostly its own passages, where it 
 
 Of 200 validation requests about a whole document, 46 are taken to need every word. Of those with a logit above -2.5, which I read, every translation, proofreading, rewriting and comparison is among them, except
 "Amend the contract so that it favours the buyer", which gets a risk review's digest. Of 120 office requests, 73 get passages, 40 a kind of digest and 7 every word. Those 7 bound the on-time share at 94%.
-The new fit recognises 89.5% of the requests about passages, against 90.0%.
+The new fit recognises 89.5% of the requests about passages, against 90.0%. Its first head gives passages to 2 of those 200, against 1, and to 4 of the 36 evaluation requests, as the old fit does.
+On a running cluster, the old fit had selected 66 of the office's 81 requests about passages, 52 of 60 held-back ones, and 5 of 299 that join both kinds. That was not measured again.
 
 ## Results on the evaluation requests
 
@@ -106,11 +107,18 @@ The new fit recognises 89.5% of the requests about passages, against 90.0%.
 
 From the first version at 2,040 tokens, the 8B stated 36.9% of the facts of 21 of these requests, against 39.9% from the whole contract. Summaries gained (65 against 47%), and exhaustive questions (21 against 46%) and
 checklists (38 against 54%) lost. Its errors showed a lead-in without its items, and that an exhaustive question lacked the draft model's headings. Those two were fixed, and no weight was changed, but these
-requests are no longer a clean test. [Accuracy](../docs/accuracy.md#selection-steps) has the scores that decide which kinds get a digest.
+requests are no longer a clean test.
+
+The final version was then scored once, at 3,000 tokens, on 120 requests about 20 other documents. Of those, 2 were routed to passages and 4 to every word, and the answers to the other 114 stated **56.3% of the facts, against 48.8%** from the whole document.
+They had 32 wrong section numbers among 249 citations, against 18 among 134: the same rate, but more of them, so that target was missed. Twenty were in documents that are not contracts.
+[Accuracy](../docs/accuracy.md#selection-steps) has the scores that decide which kinds get a digest.
 
 ## What stands in the way
 
 - The model stated about three fifths of the facts whose evidence it read, so a point of evidence gains less than a point of facts.
 - Risk reviews need more labels, or a model that reads a clause with its context. Each three contracts gained about one point.
+- A document that nests lists of plain numbers shows their depth only by indentation. That belongs to the end of the sentence before, so after a gap item "4." looks like section 4.
+  A heading should keep its line's indentation. That changes the digests, and so needs new scores.
+- A digest of 2,040 tokens, which six slow machines read in 4 s, did not keep the facts in its first version. The second was not scored at that size.
 - In filings with ragged indentation, runs of spaces take tokens too. Dropping them would insert a gap marker at each.
 - The regressions have seen only English contracts, and one of employment.

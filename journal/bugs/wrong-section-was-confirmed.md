@@ -24,6 +24,9 @@ The verdict is present, absent or unchecked, and only the first gets the mark. A
 
 Two of the three false alarms come from a page number that reads as a heading. The third was not examined.
 
-**Limit.** A sentence without a number or a quotation stays unchecked, which the page says. A present number does not prove the sentence.
+**On real answers** of the 8B model, 210 about leases, loans and other documents, the first version called 19 of 214 cited sections absent. Eleven were its own errors, which the generated claims had not shown:
+no-break spaces in "May 2" and "120 days", a list's "3." before "Years of Service", and lettered sections. It also ignored a date's year. Before that last repair, 50 were present, 8 absent, 9 not found and 147 unchecked.
+
+**Limit.** Sections with one number count together, so an exhibit's item 1 can confirm "Section 1". "One year" does not match "twelve months". "4.2.2" is not found if it is item 2 of a list in 4.2. A sentence without a number or a quotation stays unchecked, which the page says. A present number does not prove the sentence.
 
 **Test.** `SectionSupportTest`, and `test_section_is_marked_only_for_what_was_checked`.

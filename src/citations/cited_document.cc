@@ -84,7 +84,9 @@ DocumentIndex::Matches DocumentIndex::FindAmount(const Amount& amount) const {
 DocumentIndex::Matches DocumentIndex::FindQuantity(const std::u32string& key) const {
   Matches matches;
   for (const Quantity& quantity : quantities_) {
-    if (quantity.key == key) matches.push_back(quantity.text);
+    // A date without a year matches that of any year.
+    if (quantity.key == key || quantity.key.starts_with(key + U'/'))
+      matches.push_back(quantity.text);
   }
   return matches;
 }

@@ -108,17 +108,36 @@ TEST(SectionSupportTest, NumberInsideALineIsAHeadingBesideItsSiblings) {
     EXPECT_THAT(CheckCitations(answer, {&document, 1}).at(0).match, IsEmpty()) << answer;
 }
 
+TEST(SectionSupportTest, DateNeedsItsYearIfTheAnswerHasOne) {
+  EXPECT_THAT(ListVerdicts("Section 2.1: March 1, 2026.\nSection 2.1: 1 March.",
+                           "2.1 Term. It starts on March 1, 2025."),
+              ElementsAre("2.1 lacks March 1, 2026", "2.1 has 1 March"));
+}
+
+TEST(SectionSupportTest, LetteredAndBoldHeadingsHaveTheirText) {
+  EXPECT_THAT(ListVerdicts("Section A gives 2 weeks.",
+                           "A. Voting\n\n1. Anyone votes.\n\n2. It takes two weeks.\n\nB. Fees"),
+              ElementsAre("A has 2 weeks"));
+  EXPECT_THAT(ListVerdicts("Section 10.2 gives 2 weeks.",
+                           "10. TERM\n\n**10.1** It is a year.\n\n**10.2** Give two weeks."),
+              ElementsAre("10.2 has 2 weeks"));
+}
+
 TEST(QuantitiesTest, EachSpellingHasOneKey) {
   for (const auto& [key, texts] : std::vector<std::pair<std::u32string, std::vector<std::string>>>{
            {U"24 month", {"twenty-four (24) months", "a 24-month term", "Twenty-Four Months'"}},
-           {U"180 day", {"one hundred eighty (180) consecutive calendar days", "180\ndays"}},
+           {U"180 day",
+            {"one hundred eighty (180) consecutive calendar days", "180\ndays", "180\u00A0days"}},
            {U"2.5 %", {"2.50%", "(2.5%)", "2.5 per cent"}},
+           {U"3/1/2027", {"On March 1, 2027", "by 1 March 2027"}},
            {U"1 year", {"a one-year term", "the first year"}},
-           {U"3/1", {"On March 1, 2027", "by 1 March 2027", "on 1st of March"}}}) {
+           {U"3/1", {"on 1st of March", "March\u00A01"}}}) {
     for (const std::string& text : texts)
       EXPECT_THAT(ListQuantities(text), ElementsAre(testing::Field(&Quantity::key, key))) << text;
   }
-  EXPECT_THAT(ListQuantities("each day, Section 5, 3 Units, one hundred twenty days"), IsEmpty());
+  EXPECT_THAT(ListQuantities(
+                  "each day, Section 5, 3 Units, 3. **Years of Service**, one hundred twenty days"),
+              IsEmpty());
 }
 
 }  // namespace

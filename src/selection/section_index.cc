@@ -66,7 +66,7 @@ std::vector<SectionReference> ListRunInNumbers(std::string_view document,
                                                std::span<const SectionReference> headings,
                                                std::span<const SectionReference> references) {
   static const TextPattern kNumber(
-      R"((?<!\S)(\d{1,2}(?:\.\d{1,2}){1,3}+)\.?(?:\s|\xC2\xA0)++(?:"|“)?[A-Z])");
+      R"((?<![^\s*])(\d{1,2}(?:\.\d{1,2}){1,3}+)\.?\**(?:\s|\xC2\xA0)++\**(?:"|“)?[A-Z])");
   std::set<const char*> reference_ends;
   for (const SectionReference& reference : references) reference_ends.insert(reference.text.end());
   std::set<std::string> labels;
@@ -91,6 +91,7 @@ std::vector<SectionReference> ListRunInNumbers(std::string_view document,
 // because it starts a list inside that section.
 bool EndsSection(const std::string& label, const std::string& next_label) {
   if (next_label == label || ContinuesSection(label, next_label)) return false;
+  if (label.front() > '9') return next_label.front() > '9';  // Numbers are items of section "A".
   return IsAttachmentLabel(next_label) ||
          ParseLabelComponents(next_label) > ParseLabelComponents(label);
 }

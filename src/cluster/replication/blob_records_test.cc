@@ -3,6 +3,7 @@
 #include "cluster/audit_keys.h"
 #include "cluster/library_keys.h"
 #include "cluster/listed_metadata.h"
+#include "cluster/replication/deletion_markers.h"
 #include "cluster/replication/test_cluster.h"
 
 namespace seqsplit {

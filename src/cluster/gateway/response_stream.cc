@@ -344,6 +344,8 @@ bool ResponseStream::IsNeededWithoutClients() const {
            negotiation_->GetRequest().work_class() > wire::WORK_CLASS_DEADLINE &&
            negotiation_->GetRequest().storing_node().empty() && HasJob() &&
            supervisor_->GetJob()->GetProgress().GetCompletedShare() > 0 &&
+           !context_.HasDeletedBlob(
+               supervisor_->GetJob()->GetAssignment().header().context_tags()) &&
            negotiation_->GetRemainingTime() > Duration() && !context_.GetSelf().is_draining;
   }
   return supervisor_ && header_->is_background() && (!negotiation_ || has_opened_client_) &&

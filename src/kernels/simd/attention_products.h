@@ -179,8 +179,7 @@ struct ValueProduct {
     for (int column = 0; column < kHeadSize; column += kTileWidth) {
       const int8_t* steps =
           values + column / kPanelWidth * kValuePanelByteCount + column % kPanelWidth * kStepDepth;
-      Tile<kRowCount> tile;
-      tile.LoadSums(kZeroSums, 0);
+      Tile<kRowCount> tile = {};
       for (int step = 0; step < kValueStepCount; step += kUnrolledStepCount) {
         tile.template AddSteps<LeftCodes::kUnsigned>(
             &scratch.probability_codes[first_index][step * kStepDepth], kKvBlockRowCount,
@@ -189,8 +188,7 @@ struct ValueProduct {
       SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
         const size_t query = scratch.selected_queries[first_index + row];
         float* targets = numerators + query * kHeadSize + column;
-        // Otherwise g++ 12 computes the address of each vector separately.
-        asm("" : "+r"(targets));
+        HideAddress(targets);
         const Floats weight = Broadcast(scratch.weights[query]);
         SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
           float* target = targets + vector * kLaneCount;

@@ -97,7 +97,7 @@ struct ChunkProduct : ChunkOperands {
       TileCursor<kRowCount> tile(*this, first_row, column);
       TileCursor<1> second_tile(kHasSecondTile ? *interleaved_chunk : *this, 0, column);
       const std::byte* line = prefetch;
-      for (int index = 0; index < step_count; index += kUnrolledStepCount) {
+      for (int count = AssumePositive(step_count / kUnrolledStepCount); count != 0; --count) {
         SEQSPLIT_UNROLL for (int offset = 0; offset < kUnrolledStepCount; ++offset) {
           if constexpr (kSumsWords) AddStepWords(tile.step, weight_words);
           tile.AddNextStep();

@@ -105,7 +105,7 @@ struct PlainTiles : HalvedChunk {
       tile.LoadSums(sums + first_row * kPanelWidth + column, kPanelWidth);
       const int8_t* left = segments + first_row * kSegmentCodeCount;
       const int8_t* step = halved_steps + column * kStepDepth;
-      for (int count = step_count / kUnrolledStepCount; count != 0; --count) {
+      for (int count = AssumePositive(step_count / kUnrolledStepCount); count != 0; --count) {
         tile.template AddSteps<LeftCodes::kSigned>(left, kSegmentCodeCount, step);
         left += kUnrolledStepCount * kStepDepth;
         step += kUnrolledStepCount * kStepByteCount;

@@ -94,7 +94,7 @@ class WinogradTiles : public HalvedChunk {
       tile.LoadSums(sums + first_row * kPanelWidth + column, kPanelWidth);
       const int8_t* left = segments + first_row * kSegmentCodeCount;
       const int8_t* step = halved_steps + column * kStepDepth;
-      for (int count = step_count / kGroupStepCount; count != 0; --count) {
+      for (int count = AssumePositive(step_count / kGroupStepCount); count != 0; --count) {
         AddPair(tile, left, step);
         AddPlainStep(tile, left + 2 * kStepDepth, step + 2 * kStepByteCount);
         left += kGroupStepCount * kStepDepth;

@@ -20,11 +20,25 @@ SEQSPLIT_INLINE Ints AddProducts(Ints sums, Ints left, Ints right) {
   }
 }
 
+// Otherwise g++ 12 computes the address of each of a tile's vectors separately, and keeps all of
+// them on the stack during the product.
+template <typename Element>
+SEQSPLIT_INLINE void HideAddress(Element*& address) {
+  asm volatile("" : "+r"(address));
+}
+
+// A loop that may not run makes g++ 12 keep a second copy of a tile on the stack.
+SEQSPLIT_INLINE int AssumePositive(int iteration_count) {
+  if (iteration_count <= 0) std::unreachable();
+  return iteration_count;
+}
+
 // Integer sums for kRowCount rows and kTileWidth columns of a panel.
 template <int kRowCount>
 struct Tile {
   // Starts each row from the kTileWidth values at `source + row * row_stride`.
-  SEQSPLIT_INLINE void LoadSums(const int32_t* source, int row_stride) {
+  SEQSPLIT_INLINE void LoadSums(const int32_t* source, ptrdiff_t row_stride) {
+    HideAddress(source);
     SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
       SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
         sums[row][vector] = Load<Ints>(source + row * row_stride + vector * kLaneCount);
@@ -32,7 +46,8 @@ struct Tile {
     }
   }
 
-  SEQSPLIT_INLINE void StoreSums(int32_t* destination, int row_stride) const {
+  SEQSPLIT_INLINE void StoreSums(int32_t* destination, ptrdiff_t row_stride) const {
+    HideAddress(destination);
     SEQSPLIT_UNROLL for (int row = 0; row < kRowCount; ++row) {
       SEQSPLIT_UNROLL for (int vector = 0; vector < kTileVectorCount; ++vector) {
         StoreBytes(sums[row][vector], destination + row * row_stride + vector * kLaneCount);

@@ -7,6 +7,7 @@
 
 #include "selection/analyzed_prompt.h"
 #include "selection/prompt_analysis.h"
+#include "selection/text_pattern.h"
 
 namespace seqsplit {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 // The documents together exceed GetMainScoreTokenLimit.
 constexpr std::string_view kLongDocumentName = "long-document";
 constexpr std::string_view kSeveralDocumentsName = "multi-document";
+// Only for digests, whose ranking was fitted to contracts. See journal/scoring-digests.md.
+constexpr std::string_view kNonContractName = "non-contract";
+constexpr size_t kMaxBytesPerContractPhrase = 10'000;
 
 int CountDocumentTokens(const AnalyzedPrompt& prompt) {
   int token_count = 0;
@@ -24,6 +28,20 @@ int CountDocumentTokens(const AnalyzedPrompt& prompt) {
 
 bool HasSeveralDocuments(const AnalyzedPrompt& prompt) {
   return prompt.sentences.front().document_heading != prompt.sentences.back().document_heading;
+}
+
+// Returns true if the documents often refer to an agreement or its parties.
+bool HasContractPhrases(const AnalyzedPrompt& prompt) {
+  static const TextPattern kContractPhrase(
+      R"((?i)\b(?:(?:this|the)\s+(?:agreement|lease|contract)|these\s+terms)"
+      R"(|(?:the|either|neither|each|other)\s+part(?:y|ies))\b)");
+  size_t byte_count = 0;
+  size_t phrase_count = 0;
+  for (const PromptSentence& sentence : prompt.sentences) {
+    byte_count += sentence.passage.text.size();
+    phrase_count += kContractPhrase.FindAllMatches(sentence.passage.text).size();
+  }
+  return phrase_count * kMaxBytesPerContractPhrase >= byte_count;
 }
 
 std::unexpected<Error> MakeMissingScoreError(const SelectionStep& step, std::string_view name) {
@@ -44,6 +62,7 @@ RequiredScores PromptAnalysis::ListRequiredScores(const SelectionStep& step,
   std::vector<std::string_view> names;
   if (CountDocumentTokens(*prompt_) > GetMainScoreTokenLimit(step))
     names.push_back(HasSeveralDocuments(*prompt_) ? kSeveralDocumentsName : kLongDocumentName);
+  if (step.is_digest && !HasContractPhrases(*prompt_)) names.push_back(kNonContractName);
   std::ranges::transform(search.conditions, std::back_inserter(names), GetConditionName);
   if (has_schema) names.push_back(GetConditionName(RequestCondition::kSchema));
   if (names.empty()) return {.task = task};

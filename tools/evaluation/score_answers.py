@@ -77,8 +77,9 @@ def main() -> None:
     parser.add_argument("reading", help="as passed to write_jobs.py")
     options = parser.parse_args()
     pairs = read_pairs(options.answers, options.reading)
-    print_groups("Requests", pairs, lambda _: "all")
-    print_groups("Task", pairs, lambda pair: pair.required_task)
+    contract_pairs = [pair for pair in pairs if "non-contract" not in pair.required_conditions]
+    print_groups("Requests", contract_pairs, lambda _: "all")
+    print_groups("Task", contract_pairs, lambda pair: pair.required_task)
     print_groups("Conditions", pairs, lambda pair: pair.required_conditions)
     print_groups("Kind of document", pairs, lambda pair: pair.request.document.kind)
 

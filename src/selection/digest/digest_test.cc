@@ -212,5 +212,20 @@ TEST_F(DigestTest, RequestNeedsAndStatesTheScoreOfItsOwnKind) {
   }
 }
 
+TEST_F(DigestTest, NonContractDocumentNeedsItsOwnScore) {
+  SelectionStep step{.prompt_token_count = 50000,
+                     .score = 1,
+                     .tasks = {{"summary", 20, 0.5, 0.5}},
+                     .ranking = RankingIdentity{.version = kDigestVersion},
+                     .is_digest = true};
+  EXPECT_TRUE(AnalyzeRequest("Summarize this.").CheckStepScore(step, 0.95));
+  text_ = "ARCHIVE MANUAL\n\nThe contract of a clerk is filed. " + BuildFillerText(0, 200);
+  const PromptAnalysis analysis = AnalyzeRequest("Summarize this.");
+  EXPECT_EQ(analysis.ListRequiredScores(step).conditions, "non-contract");
+  EXPECT_FALSE(analysis.CheckStepScore(step, 0.95));
+  step.condition_scores["non-contract"] = 0.97;
+  EXPECT_DOUBLE_EQ(analysis.CheckStepScore(step, 0.95).value_or(0), 0.97);
+}
+
 }  // namespace
 }  // namespace seqsplit

@@ -34,3 +34,22 @@ In the simulator, 240 short requests arrive in 2 s at nodes that are 2.5 times s
 |---|---|---|---|
 | Without the window | 65 | 51 | 124 |
 | With it | 67 | 0 | 173 |
+
+The reported load on five real `random:tiny` nodes, which shared three busy CPUs with the client. Times are the client's, and each cell lists the runs. The builds alternated in pairs of runs.
+
+| 400 questions on one file in 2 s | On time | Answered late | Median refusal |
+|---|---|---|---|
+| Before | 53, 123, 137, 67, 116 | 169, 112, 91, 45, 109 | 5.1 to 6.8 s |
+| The window alone | 148, 164, 113 | 51, 60, 69 | 1.6 to 3.7 s |
+| With the two changes below | 144, 147 | 54, 45 | 3.4 to 3.8 s |
+
+Every build answered 100 of 100 on time there. With the nodes on two of those CPUs, the count on time fell from 100 of 100 to 6 and 4 of 400 before, and from 84 to 36 and 66 with the window alone.
+
+- **The window first refused 13 and 48 of 100 needlessly** on two CPUs. Its requests were waiting for the file's one prefill, and it took that time for a low rate. A deferral now restarts the measurement.
+- A request's deadline started only after its key had been checked, which is a call of the overloaded event loop. It now includes that time.
+- Refusing a request whose two key checks each took an eighth of its deadline caught 2 or 3 of the 400. It was dropped.
+
+## What remains
+
+On overloaded CPUs, answers still reach the client late, although the gateway measured under 4 s, and refusals are not immediate. The event loops stay saturated: they prepare all 400 requests before the scheduler sees them,
+and a slot is free before its stream and its standby's copy have ended. `OpenRecords::Poll` visits every open record after each message, and took 16% of all CPU time. That is the next thing to remove.

@@ -397,6 +397,7 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
   using namespace boost::asio::experimental::awaitable_operators;
   RateLimiter::Permit permit;
   size_t max_body_bytes = route.max_body_bytes;
+  const auto header_time = std::chrono::steady_clock::now();
   if (route.access != Access::kPublic) {
     SEQSPLIT_ASSIGN_OR_CO_RETURN(context.principal, co_await AuthorizeHeader(route, context));
     is_authenticated = true;
@@ -410,8 +411,11 @@ RouteResult Router::RunRoute(const Route& route, RequestContext& context,
       route.access == Access::kUser && (route.method == "POST" || !context.id.empty());
   if (delays_drain) context.open_request_token = services_.open_request_token;
   context.accepts_flex = route.accepts_flex;
+  const auto authorization_duration = std::chrono::steady_clock::now() - header_time;
   const ApiStatus body_status = co_await ReadBody(context, max_body_bytes);
   if (!body_status) co_return std::unexpected(body_status.error());
+  // The body was unread meanwhile, which takes seconds on an overloaded node. A deadline counts it.
+  if (route.accepts_flex) context.last_byte_time -= authorization_duration;
   if (route.access != Access::kPublic) {
     // The handler then sees every change that was confirmed before the request's last byte.
     SEQSPLIT_ASSIGN_OR_CO_RETURN(

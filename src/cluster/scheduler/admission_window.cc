@@ -36,6 +36,12 @@ bool AdmissionWindow::ClaimSlot(const RequestKey& key, const wire::PlanRequest& 
   return false;
 }
 
+void AdmissionWindow::NoteDeferral(const RequestKey& key) {
+  if (!slots_.contains(key)) return;
+  for (auto& [slot_key, slot] : slots_) slot.start_time = context_.GetTime();
+  saturation_start_time_.reset();
+}
+
 void AdmissionWindow::HandleLease(const RequestKey& key, const wire::RequestLease& lease) {
   // It has ended, or another scheduler has admitted it.
   std::erase_if(waiting_requests_, [&](const WaitingRequest& entry) { return entry.key == key; });

@@ -28,6 +28,8 @@ class AdmissionWindow {
   bool ClaimSlot(const RequestKey& key, const wire::PlanRequest& request);
   // For a refused request.
   void ReleaseSlot(const RequestKey& key) { slots_.erase(key); }
+  // For a request that waits for another one's prefill. That time says nothing about the rate.
+  void NoteDeferral(const RequestKey& key);
   void HandleLease(const RequestKey& key, const wire::RequestLease& lease);
 
   // Removes and returns the waiting requests that have a slot now, or that cannot be on time.

@@ -100,6 +100,7 @@ void Scheduler::HandleRequest(const RequestKey& key, const wire::PlanRequest& re
     requests_.StopWaiting(key);
     window_.ReleaseSlot(key);
   }
+  if (reply->has_deferral()) window_.NoteDeferral(key);
   SendReply(key, request, *std::move(reply));
 }
 

@@ -121,6 +121,18 @@ TEST_F(OverloadTest, RefusesTheExcessEarlyAlthoughItsPredictionsAreShort) {
   }
 }
 
+TEST_F(SchedulerTest, WaitForASharedPrefillDoesNotLowerTheMeasuredRate) {
+  AdmissionWindow window(context_);
+  wire::PlanRequest request;
+  request.set_deadline_us(4'000'000);
+  for (uint64_t number = 0; number < 100; ++number) window.ClaimSlot({"n1", number}, request);
+  for (int step = 0; step < 10; ++step) {
+    core_.now += std::chrono::milliseconds(100);
+    EXPECT_TRUE(window.TakeDecisions().empty());
+    window.NoteDeferral({"n1", 1});
+  }
+}
+
 TEST_F(SchedulerTest, RemembersAWorkerThatWasAttachedForOneTick) {
   NodeView worker = view_.nodes.at("n0");
   worker.stores_records = false;

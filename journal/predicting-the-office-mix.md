@@ -24,6 +24,19 @@ The 4% is an assumption: it is what the target of 96% on an idle cluster leaves.
 | Predicted by release 0.3.1 | 99% to 100% |
 | Predicted now | 65% |
 
+With digests of 3,000 tokens, the only check is the simulator, which runs the real scheduler, standbys and links. On its office of 5.6 TOP/s machines at 900 an hour,
+173 of 200 requests of these classes were on time (86%, one run), against a prediction of 92%.
+
+The share is a step function of the machines' speed, because every digest is on time or none is. At 300 an hour, with the office's links and 82 GB/s:
+
+| Each machine's peak | A digest's idle first token | On time |
+|---|---|---|
+| 3.2 TOP/s | 4.27 s | 64% |
+| 3.9 TOP/s | 3.55 s | 90% |
+| 5.8 TOP/s | 2.48 s | 95% |
+
+So where a digest takes about the deadline, an error of a tenth in its time is one of 25 points in the share. `capacity` prints that time for this reason.
+
 The highest rate and the machine counts ask for 99% on time, which no number of machines gives while 4% are read whole. So with selection they count the other requests.
 
 ## A wrong first rule for the recommendation

@@ -41,7 +41,8 @@ def compute_timeout_s(job: Job, cpus: list[int]) -> float:
 def format_progress(result: JobResult) -> str:
     duration_s, cpu_time_s = result.command.duration_s, result.command.cpu_time_s
     status = "FAILED" if result.failures else "ok"
-    return f"{status:6} {duration_s:4.0f} s {cpu_time_s / duration_s:4.1f} CPUs {result.job.target}"
+    line = f"{status:6} {duration_s:4.0f} s {cpu_time_s / duration_s:4.1f} CPUs {result.job.target}"
+    return "\n    ".join([line, *result.failures])
 
 
 def print_summary(results: list[JobResult], shows_all_output: bool, duration_s: float) -> None:

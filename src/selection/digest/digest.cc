@@ -7,6 +7,7 @@
 #include "selection/digest/clauses.h"
 #include "selection/digest/outline.h"
 #include "selection/document_sentences.h"
+#include "selection/text_pattern.h"
 
 namespace seqsplit {
 namespace {
@@ -57,6 +58,10 @@ class Digest::Builder {
     for (Document& document : documents) {
       document.outline = BuildOutline(GetSentences(document));
       document.clauses = ListClauses(GetSentences(document));
+      for (const Clause& clause : document.clauses) {
+        const TokenRange range = LocateClause(document, clause).second;
+        cuts.insert({range.begin, range.end});
+      }
       ShareListValues(document.clauses, kind, std::span(values).subspan(document.first_index));
       for (const OutlineHeading& heading : document.outline)
         cuts.insert({LocateText(heading.source).begin, LocateText(heading.source).end});
@@ -104,6 +109,30 @@ class Digest::Builder {
       AppendFragments(LocateText(document.outline[*heading_index].source), indices);
   }
 
+  // Leaves out a page's number at either end, which would read as the number of a section.
+  std::pair<std::string_view, TokenRange> LocateClause(const Document& document,
+                                                       const Clause& clause) const {
+    static const TextPattern kLeadingNumber(
+        R"(^(?:(?:-? ?\d{1,3} ?-?|<PAGE>)(?:[ \t\r]|\xC2\xA0)*(?:[\n\f](?:\s|\xC2\xA0)*|\z))+)");
+    static const TextPattern kTrailingNumber(
+        R"(\n(?:\s|\xC2\xA0)*+(?:-? ?\d{1,3} ?-?(?:\s*<PAGE>)?|<PAGE>)\z)");
+    const std::string_view text(GetSentences(document)[clause.begin_index].source.begin(),
+                                GetSentences(document)[clause.end_index - 1].source.end());
+    TokenRange range{GetSentenceRange(document.first_index + clause.begin_index).begin,
+                     GetSentenceRange(document.first_index + clause.end_index - 1).end};
+    std::string_view body = text;
+    if (const auto number = kLeadingNumber.FindFirstMatch(body)) {
+      body.remove_prefix((*number)[0].size());
+      if (body.empty()) return {body, range};
+      range.begin = LocateText(body).begin;
+    }
+    if (const auto number = kTrailingNumber.FindFirstMatch(body)) {
+      body.remove_suffix((*number)[0].size());
+      range.end = LocateText(body).end;
+    }
+    return {body, range};
+  }
+
   // Appends the text of `clause`, and the headings that give the citation of each part of it.
   void AppendClause(const Document& document, const Clause& clause,
                     FragmentIndices& indices) const {
@@ -112,10 +141,9 @@ class Digest::Builder {
                                       [](const auto& heading) { return heading.source.begin(); }) -
              document.outline.begin();
     };
-    const std::string_view text(GetSentences(document)[clause.begin_index].source.begin(),
-                                GetSentences(document)[clause.end_index - 1].source.end());
-    TokenRange range{GetSentenceRange(document.first_index + clause.begin_index).begin,
-                     GetSentenceRange(document.first_index + clause.end_index - 1).end};
+    const auto [text, whole_range] = LocateClause(document, clause);
+    if (text.empty()) return;
+    TokenRange range = whole_range;
     const size_t first_count = count_headings(text.begin());
     size_t last_count = count_headings(&text.back());
     // A heading at the end belongs to the next clause, and would seem to number the next kept one.

@@ -185,6 +185,12 @@ TEST_F(DigestTest, RunningFooterIsNoKeyTerm) {
   EXPECT_THAT(DecodeDigest(AnalyzeRequest("Summarize this.")), Not(HasSubstr("Registry")));
 }
 
+TEST_F(DigestTest, PageNumberDoesNotPrecedeAClause) {
+  text_.insert(text_.find("The Buyer shall pay"), "\n\n77\n<PAGE>\n\n");
+  EXPECT_THAT(DecodeDigest(AnalyzeRequest("Summarize this.")),
+              AllOf(HasSubstr("$48,000"), Not(HasSubstr("77\n")), Not(HasSubstr("<PAGE>"))));
+}
+
 TEST(RequestItemsTest, SplitsListsButNotProse) {
   EXPECT_THAT(ListRequestItems("Check:\n1. audit right\n2. net 45\n(c) no exclusivity; escrow"),
               ElementsAre("Check", EndsWith("audit right"), EndsWith("net 45"),

@@ -26,6 +26,11 @@ struct Marker {
   bool needs_predecessor = false;  // Out of sequence, it is a citation.
 };
 
+bool IsInFrontMatter(const char* byte, std::string_view document) {
+  return static_cast<double>(byte - document.begin()) <
+         kFrontMatterShare * static_cast<double>(document.size());
+}
+
 // `number` is a view of `document`.
 Marker ReadTitle(MarkerStyle style, std::string label, std::string_view number,
                  std::string_view document) {
@@ -63,10 +68,7 @@ std::vector<Marker> ListNumberedMarkers(std::span<const Sentence> sentences,
       const char* begin = sentence.heading_words[index].begin();
       const auto number = kNumber.FindFirstMatch({begin, document.end()});
       const bool is_attachment = IsAttachmentLabel(label);
-      if (!number ||
-          (is_attachment && static_cast<double>(begin - document.begin()) <
-                                kFrontMatterShare * static_cast<double>(document.size())))
-        continue;
+      if (!number || (is_attachment && IsInFrontMatter(begin, document))) continue;
       markers.push_back(ReadTitle(is_attachment ? MarkerStyle::kAttachment : MarkerStyle::kNumber,
                                   label, (*number)[0], document));
     }
@@ -103,13 +105,24 @@ void AppendLetteredMarkers(std::string_view document, std::vector<Marker>& marke
   }
 }
 
-// The sentence splitter takes the number in "by mail; and 3.4 The Buyer" for a citation.
-void AppendLastItemMarkers(std::string_view document, std::vector<Marker>& markers) {
-  static const TextPattern kItem(
-      R"(;\s+(?:and|or)\s+\K(\d{1,2}(?:\.\d{1,2}){1,3})\.?(?=\s+[A-Z]))");
-  for (const TextPattern::Match& item : kItem.FindAllMatches(document)) {
-    markers.push_back(ReadTitle(MarkerStyle::kNumber, std::string(item[1]), item[0], document));
+// The sentence splitter misses the numbers in "by mail; and 3.4 The Buyer" and in "7. a. Fees".
+void AppendMissedNumbers(std::string_view document, std::vector<Marker>& markers) {
+  static const TextPattern kNumber(
+      R"((?m)(?|;\s+(?:and|or)\s+\K(\d{1,2}(?:\.\d{1,2}){1,3})\.?(?=\s+[A-Z]))"
+      R"(|^[ \t]*\K(\d{1,2}(?:\.\d{1,2}){0,3})\.?(?=(?:[ \t]|\xC2\xA0)+a[.)]\s)))");
+  for (const TextPattern::Match& number : kNumber.FindAllMatches(document)) {
+    markers.push_back(ReadTitle(MarkerStyle::kNumber, std::string(number[1]), number[0], document));
     markers.back().needs_predecessor = true;
+  }
+}
+
+// An addendum has no section label, because requests and other sections seldom cite one.
+void AppendAddenda(std::string_view document, std::vector<Marker>& markers) {
+  static const TextPattern kAddendum(
+      R"((?m)^[ \t#*]*\K(?:Addendum|ADDENDUM|Rider|RIDER)(?: [A-Z\d]{1,3}\b)?(?!\w|,? +[a-z]))");
+  for (const TextPattern::Match& name : kAddendum.FindAllMatches(document)) {
+    if (!IsInFrontMatter(name[0].begin(), document))
+      markers.push_back(ReadTitle(MarkerStyle::kAttachment, "", name[0], document));
   }
 }
 
@@ -220,7 +233,8 @@ std::vector<OutlineHeading> BuildOutline(std::span<const Sentence> sentences) {
   std::vector<Marker> markers = ListNumberedMarkers(sentences, document);
   if (markers.size() < kMinNumberedHeadingCount) AppendUnnumberedMarkers(document, markers);
   AppendLetteredMarkers(document, markers);
-  AppendLastItemMarkers(document, markers);
+  AppendMissedNumbers(document, markers);
+  AppendAddenda(document, markers);
   std::ranges::stable_sort(markers, {}, [](const Marker& marker) { return marker.source.begin(); });
   OutlineBuilder builder;
   for (const Marker& marker : markers) builder.AddMarker(marker);

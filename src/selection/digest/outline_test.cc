@@ -66,6 +66,14 @@ TEST(OutlineTest, LastItemAfterAConjunctionIsASectionOnlyInSequence) {
   EXPECT_EQ(GetCitation(document, "late sums"), "3. DUTIES > 3.2");
 }
 
+TEST(OutlineTest, FindsANumberBeforeALetterAndAnAddendum) {
+  const std::string document = std::string(kOpening) +
+                               "6. Term. It lasts a year.\n\n7.   a.   Severance. It is a month's "
+                               "pay.\n\nAddendum 1: Data\n\n(a) Backups. They are made daily.";
+  EXPECT_EQ(GetCitation(document, "month"), "7. > a.   Severance");
+  EXPECT_EQ(GetCitation(document, "daily"), "Addendum 1: Data > (a) Backups");
+}
+
 TEST(OutlineTest, SectionOfAnAttachmentHasItsName) {
   const std::string document = std::string(kOpening) + R"(1. Goods. These are attached:
 

@@ -32,6 +32,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [A slice's distance from the int8 peak](slice-efficiency.md)
 - [Linear layers on short slices of an 8B model](short-slices.md)
 - [7-bit products for a document's rows](seven-bit-products.md)
+- [Where a short prefill loses a third of the peak](loss-of-a-short-prefill.md)
 - [Detecting flipped bits](memory-errors.md)
 
 ## Decode

@@ -70,7 +70,7 @@ AVX2 looks up 32 levels with four permutes and three blends. Mirroring the table
 ## Whole steps
 
 `executor_benchmark --compression STEP --seven-bits --sessions 5` with five layers and four threads, alternated three times on that busy host. Medians in ms.
-The new build has only the first change.
+The new build has only the first change. In both builds each session has its own copy of the spans; the benchmark used to share one, which the processor's cache then held.
 
 | Path, step | From spans: before | After | Decoded, both builds |
 |---|---|---|---|
@@ -78,7 +78,29 @@ The new build has only the first change.
 | AVX-512, `clusters-20-7bit` | 44.6, 39.8, 42.6 | 30.6, 28.3, 28.8 | 18.4 to 24.0 |
 | AVX2, `retrieval-70-7bit` | 78.5, 72.9, 89.3 | 69.7, 65.1, 65.3 | 43.7 to 48.3 |
 
-The benchmark's sessions had shared one copy of their spans, which the processor's cache then held. Each now has its own.
+With all three changes the host was too busy to time. An idle Zen 3 machine (AVX2, 1.5 TOP/s, 58 GB/s) ran the same steps on eight threads, in turn with release 0.3.1:
+
+| Step | From spans: 0.3.1 | Now | Decoded: 0.3.1 | Now |
+|---|---|---|---|---|
+| `retrieval-70-7bit` | 47.6, 52.8, 47.5, 45.8, 45.7, 46.0 | 34.6, 39.6, 36.6, 33.5, 33.1, 34.8 | 23.9 to 33.2 | 24.6 to 27.3 |
+| `clusters-20-7bit` | 40.1, 39.4, 36.9 | 28.0, 32.2, 33.1 | 23.0 to 24.8 | 22.1 to 26.9 |
+
+The digests of the prefills were equal. A follow-up of 32 tokens took a median of 70 ms in 0.3.1 and 80 ms now, from single samples of 67 to 82 and 72 to 100 ms.
+That is not explained: decoding its blocks takes about 3 ms, and the node's scheduling was replaced between the two builds.
+
+## What remains
+
+These are estimates for five sessions on eight threads at 60 GB/s, from the times of one block. The six machines were not measured again.
+
+| Part of a step | AVX-512 | AVX2 |
+|---|---|---|
+| The weights | 137 ms | 137 ms |
+| Own rows | 13 ms | 13 ms |
+| 186,000 blocks from spans; the read of their bytes | 47 ms; 22 ms | 100 ms; 22 ms |
+| Tokens/s for each session, without speculation | 5.1 | 4.0 |
+
+The read of the weights and the arithmetic of attention do not overlap, because each waits for the other. Proposed tokens share both that read and the decoding of a block.
+The policy of speculation is unchanged. So is the planner's model of a step, which counts a block as its decoded bytes: 2.0 µs on each of eight threads equal that read at 72 GB/s.
 
 ## A scenario that passed by chance
 

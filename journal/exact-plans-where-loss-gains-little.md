@@ -53,6 +53,7 @@ After the choice of the prompt, the scheduler plans it again with a floor of 1, 
 - None of the nodes has a backlog, and the expected refusals of later requests stay within the allowance of [a longer prompt](choosing-the-share.md).
 
 The second search runs only on an idle cluster, so it costs nothing under load. The office's plans do not change.
+A cluster whose floor is below the default skips it. Otherwise nothing could obtain the fastest plan on an idle cluster, as benchmarks and the tests of 7-bit rows must.
 
 Repeated passages keep 8 bits. The text after the last document, up to 1,024 tokens, lies in the last slice whenever earlier slices are seen through means;
 the nodes that compute it exchange rows. A test bounds that cost on 32 machines at a fifth of the time. Both use only fields that plans already had.

@@ -21,10 +21,10 @@ def get_key_status(node, key):
 
 
 def test_floor_of_one_reuses_no_compressed_context(start_cluster):
-    # A lossless plan is chosen if it costs at most 5% more. Attention dominates this model's cost,
+    # Below the default floor, a lossless plan may cost 5% more. Attention dominates this model,
     # so compression saves more than that, whichever CPU and link rates the nodes measure.
     model = "random:tiny,layers=8,heads=8,kv_heads=8,head_size=64,positions=16384"
-    cluster = start_cluster("--borrow-calibration", model=model)
+    cluster = start_cluster("--borrow-calibration", "--accuracy-floor", 0.959, model=model)
     node = cluster.nodes[0]
     text = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()[:8000]
 

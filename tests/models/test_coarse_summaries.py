@@ -8,6 +8,8 @@ from local_cluster import run_seqsplit, wait_until
 
 MODEL_OPTIONS = "layers=12,hidden=256,feed_forward=4096,positions=8192"
 LEASE = (SAMPLES_DIRECTORY / "office-lease.txt").read_text()
+# At the default floor, an idle cluster can prefer an exact plan.
+FASTEST_PLAN_FLAGS = ("--accuracy-floor", 0.95)
 
 
 def describe_heads(head_count, segment_token_counts, cluster_bit_counts):
@@ -50,7 +52,8 @@ def has_measured_links(node):
 def test_new_extended_and_shortened_prompts_equal_the_reference(start_cluster, tmp_path, family):
     model = f"random:{family},{MODEL_OPTIONS}"
     table_path = write_table(tmp_path / "table.json", model)
-    cluster = start_cluster("--calibration-file", table_path, model=model, node_count=4)
+    flags = ("--calibration-file", table_path, *FASTEST_PLAN_FLAGS)
+    cluster = start_cluster(*flags, model=model, node_count=4)
     # The planner assumes 100 Mbit/s for an unmeasured link, and can then prefer two slices.
     wait_until(lambda: all(map(has_measured_links, cluster.nodes)))
     replies = [

@@ -6,7 +6,7 @@ import pytest
 from api_support import CHAT_PATH, build_chat_body
 from local_cluster import LocalCluster
 
-from models.test_coarse_summaries import LEASE, write_table
+from models.test_coarse_summaries import FASTEST_PLAN_FLAGS, LEASE, write_table
 
 MODEL = "random:tiny,layers=6,hidden=256,feed_forward=8192,positions=8192"
 DOCUMENT_BYTE_COUNT = 2400
@@ -23,9 +23,8 @@ def cluster(tmp_path_factory):
     for measurement in step["measurements"]:
         measurement["accuracy_lower_bound"] = 0.97
     table_path.write_text(json.dumps(table | {"format_version": 4}))
-    with LocalCluster(
-        directory / "cluster", "--calibration-file", table_path, model=MODEL, node_count=2
-    ) as running_cluster:
+    flags = ("--calibration-file", table_path, *FASTEST_PLAN_FLAGS)
+    with LocalCluster(directory / "cluster", *flags, model=MODEL, node_count=2) as running_cluster:
         yield running_cluster
 
 

@@ -69,8 +69,12 @@ std::optional<Proposal> ProposeExactPlan(const Planner& planner, const ClusterVi
   const bool is_queued = std::ranges::any_of(lossy.placement.tasks, [&](const PlacedTask& task) {
     return view.nodes.at(task.node).prefill_backlog > Duration();
   });
-  if (lossy.calibrated_accuracy >= 1 || is_queued || !request.required_owner.empty())
+  // Whoever lowers the floor has chosen speed.
+  const bool prefers_speed = planner.GetSettings().accuracy_floor < kDefaultAccuracyFloor;
+  if (lossy.calibrated_accuracy >= 1 || is_queued || prefers_speed ||
+      !request.required_owner.empty()) {
     return std::nullopt;
+  }
   request.accuracy_floor = 1;
   auto exact = planner.ProposePlan(view, request);
   if (!exact) return std::nullopt;

@@ -137,6 +137,7 @@ class ExactPlanChoiceTest : public PromptChoiceTest {
   ExactPlanChoiceTest() {
     view_ = MakeOffice(2);
     settings_.operations_per_transferred_byte = kMeasuredOperationsPerTransferredByte;
+    settings_.accuracy_floor = kDefaultAccuracyFloor;
     variants_ = {MakeRequest(12000, 60)};
   }
 
@@ -157,6 +158,11 @@ class ExactPlanChoiceTest : public PromptChoiceTest {
 TEST_F(ExactPlanChoiceTest, TakesNoLossThatSavesLittleTime) {
   ProposeFastestPlan();
   EXPECT_EQ(ChooseAccuracy(), 1);
+}
+
+TEST_F(ExactPlanChoiceTest, CompressesUnderALoweredFloor) {
+  settings_.accuracy_floor = 0.95;
+  EXPECT_LT(ChooseAccuracy(), 1);
 }
 
 TEST_F(ExactPlanChoiceTest, CompressesWhereThatSavesMuchTime) {

@@ -56,7 +56,7 @@ Flattening the relevances with an exponent of 0.5 or 0.7, for questions with man
 
 ## True section numbers
 
-Passages keep only the last numbered heading. In a digest that gave wrong citations in five ways, which reading real digests showed:
+Passages keep only the last numbered heading. In a digest that gave wrong citations in seven ways. Reading real digests showed the first five, and graded answers the last two:
 
 | Text | What the model saw | Rule |
 |---|---|---|
@@ -65,6 +65,8 @@ Passages keep only the last numbered heading. In a digest that gave wrong citati
 | "3 CONFIDENTIAL" at the top of a page | Section 3 | A bare number before a word that recurs so is a page's |
 | A sentence that ends with the next paragraph's letter | That letter before the next kept text | It is cut off |
 | "; and 3.10 The Distributor" | Section 3.9 | It is a heading if it is in sequence |
+| A page's "11" on the line before a clause | Section 11 | It is cut off |
+| "7. a. Severance", or "Addendum 1" | The section before it | These are headings |
 
 The sentence splitter could not change, because that would void every score of passages. So the outline is a stack of open headings that is built from its results.
 An exhibit's name in a list of attachments would enclose the rest of the body, so a number that continues the body closes it.
@@ -109,8 +111,18 @@ From the first version at 2,040 tokens, the 8B stated 36.9% of the facts of 21 o
 checklists (38 against 54%) lost. Its errors showed a lead-in without its items, and that an exhaustive question lacked the draft model's headings. Those two were fixed, and no weight was changed, but these
 requests are no longer a clean test.
 
-The final version was then scored once, at 3,000 tokens, on 120 requests about 20 other documents. Of those, 2 were routed to passages and 4 to every word, and the answers to the other 114 stated **56.3% of the facts, against 48.8%** from the whole document.
-They had 32 wrong section numbers among 249 citations, against 18 among 134: the same rate, but more of them, so that target was missed. Twenty were in documents that are not contracts.
+The second version was scored at 3,000 tokens on 120 requests about 20 other documents. Of those, 2 were routed to passages and 4 to every word. The answers to the other 114 stated 56.3% of the facts, against 48.8% from the whole document.
+They had 32 wrong section numbers among 249 citations, against 18 among 134. Twenty were in documents that are not contracts, which therefore get no digest. The errors in contracts led to the last two rules for section numbers.
+
+| The third version, 88 requests about contracts | Digest | Whole contract |
+|---|---|---|
+| Facts, of 641 | **345** | 292 |
+| Wrong section numbers | 9 of 164 citations; 12 before those rules | 8 of 101 |
+| False statements | **65**; 67 before | 52 |
+
+The answers that those rules changed were not graded blind, and the rules came from this set, so the fall from 12 to 9 proves nothing. The difference in false statements has a 95% interval of -8 to +34.
+They are mostly wrong verdicts of checklists, and claims about omitted clauses, which no heading repairs. **Two targets were missed**: no more false statements than from the whole contract, and 48% of the facts
+of the 36 hard requests, where the 31 with a digest have 42.1%, against 37.7%.
 [Accuracy](../docs/accuracy.md#selection-steps) has the scores that decide which kinds get a digest.
 
 ## What stands in the way
@@ -119,6 +131,6 @@ They had 32 wrong section numbers among 249 citations, against 18 among 134: the
 - Risk reviews need more labels, or a model that reads a clause with its context. Each three contracts gained about one point.
 - A document that nests lists of plain numbers shows their depth only by indentation. That belongs to the end of the sentence before, so after a gap item "4." looks like section 4.
   A heading should keep its line's indentation. That changes the digests, and so needs new scores.
-- A digest of 2,040 tokens, which six slow machines read in 4 s, did not keep the facts in its first version. The second was not scored at that size.
+- A digest of 2,040 tokens, which six slow machines read in 4 s, did not keep the facts in its first version. The later ones were not scored at that size.
 - In filings with ragged indentation, runs of spaces take tokens too. Dropping them would insert a gap marker at each.
 - The regressions have seen only English contracts, and one of employment.

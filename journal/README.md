@@ -82,6 +82,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Passages of long documents](passages-of-long-documents.md)
 - [Recognising requests about the whole document](whole-document-requests.md)
 - [Digests for requests about a whole document](digests.md)
+- [Scoring digests](scoring-digests.md)
 - [Routing by the model's own state](request-routing.md)
 - [Routing on six machines](routing-in-the-office.md)
 - [Two releases on the same six machines](two-releases-in-the-office.md)

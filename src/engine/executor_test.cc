@@ -108,6 +108,38 @@ TEST(ExecutorTest, SessionsAndPrefillsThatOverlapEqualTheirReferences) {
   }
 }
 
+TEST(ExecutorTest, BackgroundAndUrgentWorkBesideAStreamEqualTheirReferences) {
+  const SharedHeader header = BuildHeader(BuildPlan({300}), 4);
+  const std::vector<wire::Token> expected = GenerateReferenceTokens(*header);
+  for (const int thread_count : {1, 2, 6}) {
+    ExecutorHarness harness(thread_count);
+    harness.StartRange(1, BuildHeader(BuildPlan({60}), 30000), {0, 60});
+    harness.RunUntil([&] { return !harness.tokens[1].empty(); });
+    harness.Submit(StartTask{.task_id = 2,
+                             .header = header,
+                             .range = {0, 300},
+                             .generates = true,
+                             .priority = 1,
+                             .is_background = true});
+    harness.RunUntil([&] {
+      const auto* layer = std::get_if<LayerCompleted>(&harness.events.back());
+      return layer != nullptr && layer->task_id == 2;
+    });
+    harness.Submit(SetUrgentTasks{{3}});
+    harness.StartRange(3, header, {0, 300});
+    ASSERT_TRUE(harness.RunUntilEnded(3));
+    harness.RunUntil([&] { return !harness.tokens[2].empty(); });
+    harness.Submit(StopTask{1});
+    ASSERT_TRUE(harness.RunUntilEnded(2));
+    EXPECT_EQ(harness.tokens[2], expected);
+    EXPECT_EQ(harness.tokens[3], expected);
+    const size_t token_count = harness.tokens[1].size();
+    auto stream_tokens = GenerateReferenceTokens(*BuildHeader(BuildPlan({60}), token_count + 1));
+    stream_tokens.pop_back();
+    EXPECT_EQ(harness.tokens[1], stream_tokens);
+  }
+}
+
 TEST(ExecutorTest, PausedTasksWaitAndThenEqualTheirReferences) {
   const SharedHeader header = BuildHeader(BuildPlan({100}), 40);
   ExecutorHarness harness(2);

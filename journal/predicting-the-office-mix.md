@@ -43,7 +43,8 @@ The highest rate and the machine counts ask for 99% on time, which no number of 
 
 `init` recommends the best model with 85% on time. Applied to the mix, that would prefer the 350M, which is right 42% of the time, to an 8B without digests. I first applied it to the selected requests alone.
 That recommended the 8B on machines of 1.5 TOP/s: the simulation refuses the whole reads, which takes a third of the load away. It could also have rejected a model for gaining slow digests.
-A choice with selection now needs 85% of two thirds of all requests, which a further step can only help.
+A choice with selection now needs 60% of all requests, which a further step can only help: two thirds, of which 10% may miss at two thirds of the load.
+Allowing 15% of those still recommended the 8B on such machines, with 57%.
 
 ## Not modelled
 

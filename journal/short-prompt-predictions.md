@@ -23,3 +23,8 @@ The fixed cost is a node's operations a second over its bytes a second, in token
 I kept 32 as the limit, because the office's machines have ratios of 25 to 50, and there are no measurements that support more. So their predictions hardly change.
 
 For the first row's 40 tokens, with 4 ms for the logits, the predicted occupation was 105 ms against a real 59. A test now requires it within 15%.
+
+## Not shown
+
+The reported burst needs idle CPUs, and was repeated only on saturated ones. There the nodes' measured share of the CPU dominates every prediction. Of 40 requests, the rounds refused 0, 4, 19, 0, 4 and 8 before,
+and 0, 0, 21, 13, 0 and 11 after, so those runs show nothing.

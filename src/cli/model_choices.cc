@@ -12,7 +12,7 @@
 namespace seqsplit {
 namespace {
 
-constexpr double kMinRecommendedOnTimeShare = 0.85;
+constexpr double kMaxRecommendedMissShare = 0.15;
 constexpr int kSimulatedRequestCount = 300;
 
 // Each model with a shipped table, and the preset that gives its shape without a download.
@@ -87,9 +87,10 @@ std::vector<ModelChoice> ListModelChoices(const ClusterView& view, const Traffic
     return std::min(choice.score, choice.whole_document_score);
   });
   const auto recommended = std::ranges::find_if(choices, [&](const ModelChoice& choice) {
-    const double required_share = choice.selection_step ? 1 - traffic.whole_document_share : 1;
+    // Requests that are refused add no load, so the others may miss that much less often.
+    const double served_share = choice.selection_step ? 1 - traffic.whole_document_share : 1;
     return choice.memory_bytes <= memory_limit_bytes &&
-           choice.on_time_share >= kMinRecommendedOnTimeShare * required_share;
+           choice.on_time_share >= served_share * (1 - served_share * kMaxRecommendedMissShare);
   });
   if (recommended != choices.end()) recommended->is_recommended = true;
   return choices;

@@ -97,7 +97,7 @@ def test_recommends_the_best_model_that_meets_the_deadline():
     large_model = "ibm-granite/granite-3.3-8b-instruct"
     assert get_recommendation(peak_tops=5, deadline_ms=4000) == (large_model, True)
     assert get_recommendation(peak_tops=20, deadline_ms=600_000) == (large_model, False)
-    assert get_recommendation(peak_tops=1.2, deadline_ms=4000)[0] != large_model
+    assert get_recommendation(peak_tops=1.5, deadline_ms=4000)[0] != large_model
 
 
 def test_init_on_a_terminal_asks_for_the_model_and_the_floor(tmp_path):

@@ -159,13 +159,12 @@ TEST(BlobRecordsTest, OnlyOneOfTwoOppositeReplacementsCommits) {
   const std::string first_id = StorePart(cluster, "vs_1", "first");
   const std::string second_id = StorePart(cluster, "vs_1", "second");
   const auto replace_blob = [&](int node_index, const char* blob_id, const char* successor_id) {
-    const RegistryChange change{
-        .is_ordered = true,
-        .conversation_deletions = {{.principal = "vs_1/files",
-                                    .conversation = blob_id,
-                                    .successor_conversation = successor_id}},
-        .absent_marker_keys = {
-            FormatConversationKey("vs_1/files", HashConversation(successor_id))}};
+    RegistryChange change{.is_ordered = true,
+                          .conversation_deletions = {{.principal = "vs_1/files",
+                                                      .conversation = blob_id,
+                                                      .successor_conversation = successor_id}},
+                          .absent_marker_keys = {
+                              FormatConversationKey("vs_1/files", HashConversation(successor_id))}};
     const auto build_change = [change](const RegistryReader&) { return change; };
     return GetErrorCode(cluster.Call(node_index, ChangeRegistryCall{.build_change = build_change}));
   };

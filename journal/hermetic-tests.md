@@ -39,7 +39,7 @@ So three files share a set of four CPUs, and 15 files that saturate or measure g
 These are single runs under different loads, so they show no reliable gain in speed. At 0.78 CPUs a file, the limit on 32 idle cores is 4.7 minutes.
 
 ctest took 240 s on 16 CPUs for about 2,550 s of tests. The sweep of 200 seeds started near the end, and took 179 s on two threads.
-The simulator's tests now start first, and the two longest sweeps use a quarter of the processors.
+The simulator's tests now start first, and the two longest sweeps use a quarter of the processors. A later run on 16 CPUs took 99 s.
 
 ## Compilation and clang-tidy
 
@@ -69,6 +69,10 @@ Nothing that was tried cuts the cold time much. CPU seconds, one run each:
 - No check of clang-tidy dominates: the largest took 7% on one file. On another, `performance-unnecessary-value-param` took 43%.
 
 So the linters run beside the tests, at idle priority. `chrt --idle` alone is not enough where the kernel groups processes by session, so their session gets the lowest weight too.
+The cost shows on a host without idle time: beside the tests on 16 saturated CPUs, a cold clang-tidy finished only 63 of about 1,000 files in their 21 minutes.
+
+That first run of `.ci/run`, on a built tree, had six failures in four files. Each was a regression that repeated or had a fix, and none came from the runner.
+The targets for 32 idle cores, 15 minutes warm and 25 cold, have not been measured.
 
 ## Sleeps
 

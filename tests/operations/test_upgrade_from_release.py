@@ -4,13 +4,18 @@ import contextlib
 import json
 import operator
 import os
+import re
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import local_cluster
 import pytest
 from api_support import CHAT_PATH, SAMPLES_DIRECTORY, SLOW_MODEL, build_chat_body
+from backups.restore_support import stop_nodes
+from backups.test_library_merges import restore_cluster
 from backups.test_library_sequences import LibraryModel, has_restored_stores
+from library.test_library_outages import stop_and_await_nodes
 from library_support import LibraryUser, build_file_question
 from loadgen.verification import verify_records
 from local_cluster import BINARY_PATH, run_seqsplit, wait_until
@@ -164,3 +169,26 @@ def test_both_releases_list_the_same_files_during_a_backup_hold(
     restored = start_cluster("--restore", *inputs, name="restored", node_count=2)
     restored.run_command("keys", "confirm", "--all")
     assert model.read_values(restored.nodes[0]) == model.get_values()
+
+
+def test_survivor_of_the_previous_release_names_the_moved_file_that_it_erases(
+    start_previous_cluster, start_cluster, tmp_path
+):
+    old, worker = start_previous_cluster(name="old", node_count=4)
+    worker.stop()
+    source = MatterEditor(LibraryUser(old, "Ana"))
+    target, survivor, path = MatterEditor(source.user), old.nodes[-1], tmp_path / "archive"
+    file_id = source.upload_file("lease.txt", "The rent is 900.")
+    source.upload_file("memo.txt", "The term is 5 years.")
+    old.run_command("backup", "--output", path)
+    stop_and_await_nodes(old, [survivor])
+    target.request_json("POST", target.files_path, {"file_id": file_id})
+    old.start_node(survivor)
+    source.user.delete_file(source.matter_id, file_id, node=survivor)
+    survivor.stop(signal.SIGINT)
+    stop_nodes(old)
+    restored = start_cluster("--restore", path, survivor.data_dir, name="both", node_count=2)
+    merged = restore_cluster(start_cluster, "merged", path, source.user)
+    outputs = [restored.log_path.read_text(), merged.run_command("merge", survivor.data_dir).stderr]
+    for output in outputs:
+        assert re.findall('the file "(.*)" .file-.* was deleted after', output) == ["lease.txt"]

@@ -86,7 +86,12 @@ Status StoreSubstitutes(Library& library, const wire::MergeBatch& batch, KnownCo
   for (const auto& [marker_key, copy_key] : batch.lost_copy_keys()) marker_keys.insert(marker_key);
   SEQSPLIT_ASSIGN_OR_RETURN(const auto files, FindFilesByMarkerKey(library, marker_keys));
   for (const FileInfo& file : files) {
-    const auto copy = ParseBlobTag(batch.lost_copy_keys().at(FormatBlobMarkerKey(file)));
+    const std::string& copy_key = batch.lost_copy_keys().at(FormatBlobMarkerKey(file));
+    if (copy_key == kUnknownCopyKey) {  // The file has no substitute, and this merge erases it.
+      warnings.push_back(FormatIncompleteMoveWarning(file));
+      continue;
+    }
+    const auto copy = ParseBlobTag(copy_key);
     if (!copy || !IsMatterPrincipal(copy->owner_id))
       return MakeError(ErrorCode::kInvalidArgument, "The copy key of {} is invalid.", file.id);
     SEQSPLIT_ASSIGN_OR_RETURN(const bool is_known, known_copies.Contains(*copy));

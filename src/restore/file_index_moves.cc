@@ -162,8 +162,14 @@ void FileIndex::ConvertToSubstitute(wire::RecordCopy& record) {
 
 void FileIndex::AddLostCopyKeys(wire::MergeBatch& batch) const {
   for (const auto& [key, blob] : blobs_) {
-    if (blob.lost_copy && !blob.is_deleted)
+    if (blob.is_deleted) continue;
+    if (blob.lost_copy) {
       (*batch.mutable_lost_copy_keys())[key] = FormatBlobTag(*blob.lost_copy);
+    } else if (!blob.copy_keys.empty() &&
+               purged_principals_.contains(GetBlobPrincipal(ParseOwnerId(key)))) {
+      // The owner's purge erases the cluster's blob before the marker of its move arrives.
+      (*batch.mutable_lost_copy_keys())[key] = kUnknownCopyKey;
+    }
   }
 }
 

@@ -137,6 +137,21 @@ def test_deletion_of_the_first_matter_can_end_a_move(old_cluster, add_survivor, 
     user.request_json("GET", f"/v1/files/{deleted_id}", expected_status=404)
 
 
+def test_replaced_and_moved_file_of_a_deleted_matter_is_named(old_cluster, add_survivor, tmp_path):
+    source = MatterEditor(LibraryUser(old_cluster, "Ana"))
+    user, target = source.user, MatterEditor(source.user)
+    draft_id = source.upload_file("draft", "The rent is 900.")
+    source.upload_file("deleted", "The term is 5 years.")
+    old_cluster.run_command("backup", "--output", tmp_path / "archive")
+    final_id = source.upload_file("final", "The rent is 950.")
+    user.delete_file(source.matter_id, f"{draft_id}?replaced_by={final_id}")
+    attach_file(target, final_id)
+    user.request_json("DELETE", f"/v1/vector_stores/{source.matter_id}")
+
+    _, warned_names = add_survivor(user)
+    assert warned_names == ["draft"]
+
+
 def test_sync_loses_no_renamed_and_edited_file(old_cluster, add_survivor, tmp_path):
     directory = SyncedDirectory(old_cluster, tmp_path / "contracts")
     directory.write_files("deleted.txt", "kept.txt", "one.txt", "two.txt")

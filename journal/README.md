@@ -18,6 +18,7 @@ Its figures are those of the code at that time. The [manual](../README.md#docume
 - [Hermetic tests, and a quick CI run](hermetic-tests.md)
 - [What the fixes since 0.2.0 cost a request](cost-of-the-fixes.md)
 - [Checks of release 0.3.1, and the runs that failed](checks-of-0.3.1.md)
+- [Checks of release 0.4.0](checks-of-0.4.0.md)
 - [Tests of the earlier bugs whose scripts no longer run](tests-of-earlier-bugs.md)
 
 ## Kernels and numerics

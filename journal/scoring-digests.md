@@ -82,3 +82,9 @@ The best steps of the 2B (0.941), the 1B (0.939) and the 350M (0.852) do not, so
 | Questions on a contract of 83,000 tokens | Of 9, five were answered correctly, and four got no passages, for a reason that was not investigated. The other 19 such requests were not run | No |
 | A lookup with a greeting and a signature | 19 of 20 got passages, and one a digest | It needs no score |
 | A scenario as a follow-up, a translated letter, two drafts | The requests are written, and were not run | No |
+
+## The office mix
+
+With default settings, 56 of every second request of the mix, or 93%, were [on time](../docs/performance.md#passages-and-digests-by-default). **The target of 96% was missed.** `seqsplit verify` confirmed the four tokens of each of eight records, of which four had a digest.
+
+Of all 120 requests, the probe gives 66 passages and 45 a digest. Seven need every word, which bounds the share at 94%. A translated letter and a drafting request on a long document have no score.

@@ -288,7 +288,7 @@ class ReviewRun {
   // Returns its result with "response_ids" and "is_truncated". A failure that is neither the step's
   // own nor the deletion of its file also ends the run. Fails with kCancelled if an edit has
   // removed the document with `document_tag`.
-  Awaitable<Result<json>> RunStep(const Step& step, const ReviewStep& source,
+  Awaitable<Result<json>> RunStep(const Step& step, ReviewStep source,
                                   std::string document_tag = "") {
     std::string step_tag = document_tag;
     std::vector<Result<ModelAnswer>> answers;
@@ -337,6 +337,7 @@ class ReviewRun {
             co_return std::unexpected(file.error());
           // The deletion of one copy has erased the step's record. A repeat opens another copy.
           if (file && status_ && ++erasure_count <= kMaxErasedStepRetryCount) {
+            source.file = *file;
             co_await WaitForDelay(kEventInterval);
             continue;
           }

@@ -16,7 +16,7 @@ The simulation draws each arrival from three classes, and plans it with the real
 | Neither applies, as to a translation | 4% | Everything |
 
 The scheduler reads more than the shortest step only while that adds under 0.0025 refusals a request, so the shortest step gives nearly the same share.
-The 4% is an assumption: it is what the target of 96% on an idle cluster leaves.
+The 4% is an assumption: it is what the target of 96% on an idle cluster leaves. With real weights and default settings, an idle host refused 4 of 60 office requests (7%).
 
 | Six machines of 5.8 TOP/s, 300 requests an hour, without digests | On time |
 |---|---|

@@ -24,7 +24,14 @@ I kept 32 as the limit, because the office's machines have ratios of 25 to 50, a
 
 For the first row's 40 tokens, with 4 ms for the logits, the predicted occupation was 105 ms against a real 59. A test now requires it within 15%.
 
-## Not shown
+## Results
 
-The reported burst needs idle CPUs, and was repeated only on saturated ones. There the nodes' measured share of the CPU dominates every prediction. Of 40 requests, the rounds refused 0, 4, 19, 0, 4 and 8 before,
-and 0, 0, 21, 13, 0 and 11 after, so those runs show nothing.
+The reported burst, with a deadline of 1.5 times its measured time. The builds alternated twice, with three rounds each, on three CPUs that other programs also used. The new build has the admission window too.
+
+| | Greatest prediction over the measured time | Refused, of 40 |
+|---|---|---|
+| Before | 2.3, 2.0, 2.0, 2.0, 2.1, 1.7 | 4, 13, 8, 12, 14, 5 |
+| After | 1.5, 1.4, 1.8, 1.6, 1.1, 1.1 | 0, 1, 3, 0, 0, 0 |
+
+That is still not the 15% of long prompts. The probable cause is each node's estimate of its CPU share, which lowers its rate while other programs run; idle CPUs were not available to check that.
+On saturated CPUs, the greatest predictions were up to 6 times the time, and the builds did not differ: 0, 4, 19, 0, 4 and 8 were refused before, and 0, 0, 21, 13, 0 and 11 after.

@@ -70,6 +70,19 @@ The ranking had also been fitted only to contracts. So such documents need a `no
 The test counts phrases such as "this Agreement", "the Lease" and "either party". In 10,000 bytes, the five documents have at most 0.24, and 74 contracts at least 4.7. The threshold is 1.
 It was chosen on these same documents. A contract in the form of a letter can fall below it, and is then read whole.
 
+## The default
+
+The facts gave the step a score of 1, and for a time it was on by default. The condition for that was no more false statements than from the whole contract, and it had 65 against 52.
+
+| Option | Result |
+|---|---|
+| Keep it on, because the difference is within the noise and equal for each stated fact (0.19 against 0.18) | The estimate is the same quarter that ruled out the prototype, and floors are compared with estimates everywhere else |
+| Omit checklist reviews, which have the most errors | The other kinds still have 36 against 29 |
+| Keep only the kinds whose counts happen to be lower | With about 15 answers a kind, that fits the noise |
+| **Cap the score at 52 / 65 = 0.8** | The default floor excludes it, and an office can choose it. It costs the default a third of the mix |
+
+To raise the score, remove the errors that come from omitted clauses, and grade new contracts blind. Neither evaluation set is untouched any more.
+
 ## Passages
 
 At the floor of 0.95, the 8B's `passages-8` (0.952), `passages-9` (0.982) and `passages-12` (0.980) pass. Follow-ups pass only with the first two, and letters only with the last.
@@ -85,6 +98,6 @@ The best steps of the 2B (0.941), the 1B (0.939) and the 350M (0.852) do not, so
 
 ## The office mix
 
-With default settings, 56 of every second request of the mix, or 93%, were [on time](../docs/performance.md#passages-and-digests-by-default). **The target of 96% was missed.** `seqsplit verify` confirmed the four tokens of each of eight records, of which four had a digest.
+With a digest score of 1 and otherwise default settings, 56 of every second request of the mix, or 93%, were [on time](../docs/performance.md#passages-and-digests). With the capped score, the default gave 32 of 60, and a floor of 0.8 again 56. **The target of 96% was missed.** `seqsplit verify` confirmed the four tokens of each of eight records, of which four had a digest.
 
 Of all 120 requests, the probe gives 66 passages and 45 a digest. Seven need every word, which bounds the share at 94%. A translated letter and a drafting request on a long document have no score.

@@ -1,4 +1,4 @@
-"""The README's known issues that concern the contents of answers."""
+"""The known issues that concern the contents of answers."""
 
 import random
 

@@ -1,4 +1,4 @@
-"""The README's known issues that concern background responses."""
+"""The known issues that concern background responses."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""The README's known issues of `compare` and `check`."""
+"""The known issues of `compare` and `check`."""
 
 import json
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""The README's known issues that give the model a wrong text."""
+"""The known issues that give the model a wrong text."""
 
 import pytest
 from comparison.test_page_layout import compare_contents

@@ -1,4 +1,4 @@
-"""The README's known issues that concern the text which a deletion leaves."""
+"""The known issues that concern the text which a deletion leaves."""
 
 from concurrent.futures import ThreadPoolExecutor
 

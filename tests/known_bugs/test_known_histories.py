@@ -1,4 +1,4 @@
-"""The README's known issues that concern two histories of one cluster."""
+"""The known issues that concern two histories of one cluster."""
 
 import signal
 

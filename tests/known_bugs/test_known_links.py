@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern slow and broken links."""
+"""The known issues that concern slow and broken links."""
 
 import os
 

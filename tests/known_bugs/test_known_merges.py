@@ -1,4 +1,4 @@
-"""The README's known issues of merges."""
+"""The known issues of merges."""
 
 import signal
 import time

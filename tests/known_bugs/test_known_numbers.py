@@ -1,4 +1,4 @@
-"""The README's known issues about a value that a schema cannot spell as its text does."""
+"""The known issues about a value that a schema cannot spell as its text does."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""The README's known issues that concern membership."""
+"""The known issues that concern membership."""
 
 import re
 import time

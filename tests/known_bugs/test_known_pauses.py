@@ -1,4 +1,4 @@
-"""The known issues in README.md that concern a paused stream or node."""
+"""The known issues that concern a paused stream or node."""
 
 import contextlib
 import http.client

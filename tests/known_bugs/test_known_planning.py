@@ -1,4 +1,4 @@
-"""The README's known issues of admission and moves, in the simulated office with the 8B model."""
+"""The known issues of admission and moves, in the simulated office with the 8B model."""
 
 import subprocess
 

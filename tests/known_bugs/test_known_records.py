@@ -1,4 +1,4 @@
-"""The README's known issues that concern lists, deletions and absent machines."""
+"""The known issues that concern lists, deletions and absent machines."""
 
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test
 

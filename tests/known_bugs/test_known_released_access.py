@@ -1,4 +1,4 @@
-"""The README's known issues of erasure and privacy that need the program of release 0.3.0."""
+"""The known issues of erasure and privacy that need the program of release 0.3.0."""
 
 import uuid
 from types import SimpleNamespace

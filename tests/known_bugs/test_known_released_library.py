@@ -1,4 +1,4 @@
-"""The README's known issues that concern the library beside the program of release 0.3.0."""
+"""The known issues that concern the library beside the program of release 0.3.0."""
 
 from backups import test_released_library
 from backups.restore_support import stop_nodes

@@ -1,4 +1,4 @@
-"""The README's known issues that concern repeated requests and reused IDs."""
+"""The known issues that concern repeated requests and reused IDs."""
 
 import contextlib
 

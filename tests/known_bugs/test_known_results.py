@@ -1,4 +1,4 @@
-"""The README's known issues about numbers under a schema and about citations."""
+"""The known issues about numbers under a schema and about citations."""
 
 import pytest
 from answers.test_citation_documents import FILLER, find_citation, request_sources

@@ -1,4 +1,4 @@
-"""The README's known issues in which text outlasts its deletion, or expires early."""
+"""The known issues in which text outlasts its deletion, or expires early."""
 
 from api_support import create_openai_client
 from known_issues import check_known_issue, mark_known_issue, run_disabled_test

@@ -1,4 +1,4 @@
-"""The README's known issues that concern the routing probe."""
+"""The known issues that concern the routing probe."""
 
 import pytest
 from api_support import SAMPLES_DIRECTORY

@@ -1,4 +1,4 @@
-"""The README's known issues that concern search, passages and stored contexts."""
+"""The known issues that concern search, passages and stored contexts."""
 
 import pytest
 from known_issues import check_known_issue, mark_known_issue

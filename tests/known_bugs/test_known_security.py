@@ -1,4 +1,4 @@
-"""The README's known issues that concern keys and erasure."""
+"""The known issues that concern keys and erasure."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""The README's known issues of drives that `sync` misjudges."""
+"""The known issues of drives that `sync` misjudges."""
 
 from known_issues import check_known_issue, mark_known_issue
 

@@ -1,4 +1,4 @@
-"""The README's known issues of a set-aside store and a backup's age."""
+"""The known issues of a set-aside store and a backup's age."""
 
 import signal
 from pathlib import Path

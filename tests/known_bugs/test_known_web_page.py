@@ -1,4 +1,4 @@
-"""The README's known issues that concern the web page."""
+"""The known issues that concern the web page."""
 
 from known_issues import check_known_issue, mark_known_issue
 from local_cluster import wait_until

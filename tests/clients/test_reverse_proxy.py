@@ -67,7 +67,9 @@ def test_stream_survives_a_pause_of_three_idle_timeouts(cluster, proxy_url):
         time.sleep(3 * IDLE_TIMEOUT_S)
         cluster.nodes[1].send_signal(signal.SIGCONT)
         rest = response.read().splitlines(keepends=True)
-    assert b": keep-alive\n" * 4 * IDLE_TIMEOUT_S in b"".join(rest)
+    # A node that is cut off also sends ": draining" every 2 s, after 7 or 8 keep-alive comments.
+    stream = b"".join(line for line in rest if line != b": draining\n")
+    assert b": keep-alive\n" * 6 * IDLE_TIMEOUT_S in stream
     assert rest[-2] == b"data: [DONE]\n"
     chunks = [first_event, *(json.loads(line[6:]) for line in rest if line.startswith(b"data: {"))]
     assert [chunk["seqsplit"]["index"] for chunk in chunks] == list(range(600))

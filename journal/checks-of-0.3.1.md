@@ -15,7 +15,7 @@ Two testers of the repairs found 12 more, of which at least seven were regressio
 ## The second series of tests and fixes
 
 Three testers tried 89dd631f for an hour: load and faults, the operator's tools, and the clients. They found 30 bugs, of which six were regressions from 0.3.0. The worst stopped every node for good, after a merge and a join.
-Each trigger failed again in the lead developer's rerun, and each control passed. All are fixed but two: a question over a matter omits unread files silently, and `doctor` misjudges a backup's age after a clock was ahead.
+Each trigger failed again in their rerun, and each control passed. All are fixed but two: a question over a matter omits unread files silently, and `doctor` misjudges a backup's age after a clock was ahead.
 
 Three more testers then tried those fixes for 45 minutes, and found 29 bugs, nearly all regressions. Two incomplete fixes remain, in `sync` and in the merge of program keys, and so do four cases of numbers under a schema.
 The repairs were run with the testers' scripts, but most had no 30 minutes of a new tester. No tester ran a table's wait for its memory.
@@ -36,11 +36,11 @@ A weaker test of a PDF's single label was restored as an expected failure, and o
 ## The third series
 
 Three testers tried 05111505 for an hour, and found 26 bugs: 7 under load and faults, 6 in the operator's tools and 13 in the clients. Three were regressions from 0.3.0: a very large table lost its verdicts, a slow upload reverted attributes,
-and upgraded nodes omitted files during an upgrade. The token path had no violation, also in the three failures of 25 sessions with 12,000 tokens on shaped links. Each trigger failed again in the lead developer's rerun, and each control passed.
+and upgraded nodes omitted files during an upgrade. The token path had no violation, also in the three failures of 25 sessions with 12,000 tokens on shaped links. Each trigger failed again in their rerun, and each control passed.
 All have a fix. That of leading zeros, of negative amounts, of a cell's lines, of bullet levels, of quoted mail lines and of a large merge is partial, Word's text boxes and drawn lines only get a warning, and its tab stops are unchanged.
 
 Three more testers tried those fixes for 45 minutes, and found 23 bugs, of which 18 were regressions. All were repaired but two small ones: `compare` lists an unchanged amount beside one that becomes a word, and a row that is removed and added again names erased steps.
-The lead developer did not rerun these finds. The last repairs, and the fix of the directory's leak, had no tester.
+These finds were not rerun. The last repairs, and the fix of the directory's leak, had no tester.
 
 Fixes that no tester tried on the real programs: cloned drives, audits of a faulty worker, the scores of follow-ups with real models, a bulk deletion after a restore by 0.3.0, a merge of a large registry, a merged audit period,
 the 64 missed slots, `extract` after OCR is installed, and the page's Copy, confirmation and hand-over.
@@ -51,7 +51,7 @@ Of this series' changes, `number_instruction_test.cc` is weaker by design, becau
 ## The fourth series
 
 Three testers tried 00dc368a for up to an hour, and found 30 bugs: 6 under load and faults, 17 in the operator's tools and 7 in the clients. The worst were a node that listed none of a matter's tables as complete, a merge that accepted an unrelated cluster,
-a revived matter that confirmed uploads and stored none, and a `sync` that never deleted with a person's second key. The lead developer reran 28 of the finds. In 27, the trigger failed and its control passed; that of the starved Wi-Fi node passed too.
+a revived matter that confirmed uploads and stored none, and a `sync` that never deleted with a person's second key. A second run repeated 28 of the finds. In 27, the trigger failed and its control passed; that of the starved Wi-Fi node passed too.
 
 22 have a fix. Eight are open, each with an expected failure: changes beside a cut link, a background response with a wrong token, a matter's expiry after a fast clock, audited reads with all disks full, a merge of a very large registry,
 and three merges after copies, a sibling restore or a revoked account key. The first three had a fix, which was dropped or undone. Most of the testers' leads were real too, and nine of those are fixed.
@@ -81,7 +81,7 @@ A second reader compared the removed lines of all 45 test files that had lost an
 
 ## The fifth series
 
-Three testers tried 66cc0358 for an hour, and found 30 bugs: 9 under load and faults, 6 in the operator's tools and 15 in the clients. The lead developer reran all, and each trigger failed while its control passed.
+Three testers tried 66cc0358 for an hour, and found 30 bugs: 9 under load and faults, 6 in the operator's tools and 15 in the clients. A second run repeated all, and each trigger failed while its control passed.
 The worst were a paused replacement that erased a file's last version, a survivor that erases moved files, and search hits that lost their negation at a page break.
 15 are fixed, seven in part, and two were wrong advice, which is corrected. Six are open with expected failures; two of those, the moved files and a column change between tabs and borders, only got a warning.
 
@@ -132,7 +132,7 @@ All 151 scripts of the bugs passed on 5e0d65db. The tests of `.ci/run` passed on
 | `scripts/faults` for 32 minutes on 00dc368a | No verdict after 9 minutes of checking, and a gap of "nan" | [Bugs of the checker](bugs/fault-run-left-records-unchecked.md) |
 | Two runs of it for 4 minutes, at a load of over 100 | 503 for concurrent changes of matters, and one record that seemed lost | See the same entry |
 | The repaired checker for 32 minutes, on the nodes of 00dc368a | Two `leak` findings, 59 to 69 open files, and nothing else in 66 faults and 6.0 million tokens | The driver killed a node during the idle samples before the load. That cause is inferred from the counts. A copy of the driver waits for "faults may start", and a second reader found it as strict |
-| The scripts of two finds, in the lead developer's rerun, and two test files | Their set-up | Copies of the programs lacked `link_relay` |
+| The scripts of two finds, in their rerun, and two test files | Their set-up | Copies of the programs lacked `link_relay` |
 | The bugs' scripts on 5c47e6ef: 150 of 151 | One of three tables beside a file's deletion ended with 503, "Too few storage nodes are reachable" | Not found. The host's load was over 120, so a stalled node is the likely cause. The script then passed 10 of 10 runs on that commit and on 00dc368a |
 | `mypy` on the main branch, for a minute | A missing annotation | It landed without the linter |
 | Four new or changed tests before they landed | A wrong ID, a compared prediction, a new warning and a too sparse noise | Errors of the tests |

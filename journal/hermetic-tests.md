@@ -72,7 +72,15 @@ So the linters run beside the tests, at idle priority. `chrt --idle` alone is no
 The cost shows on a host without idle time: beside the tests on 16 saturated CPUs, a cold clang-tidy finished only 63 of about 1,000 files in their 21 minutes.
 
 That first run of `.ci/run`, on a built tree, had six failures in four files. Each was a regression that repeated or had a fix, and none came from the runner.
-The targets for 32 idle cores, 15 minutes warm and 25 cold, have not been measured.
+
+On 32 cores with every cache empty, the preparation took 10 minutes, the tests 9, and clang-tidy ended after 27 in all, which misses the target of 25. Repeated tests used some of the cores for five of those minutes.
+That run had two failures, which no warm run had shown:
+
+- A test hashes the 1B draft model, which an earlier download had left in the cache. `scripts/download-test-models` now has it.
+- `test_stream_survives_a_pause_of_three_idle_timeouts` needed eight keep-alive comments in a row, and a drain comment follows every seventh or eighth. It failed 2 of 8 repeats.
+  It now ignores drain comments and needs twelve, passed 10 of 10, and a second reader found it as strict.
+
+Every new test file except the upgrade from 0.3.1 then passed ten times beside clang-tidy.
 
 ## Sleeps
 

@@ -1,6 +1,6 @@
 # A test of a late clock failed in about one run of ten
 
-**Found by** the lead developer's last `.ci/run` on 66cc0358. CI then refused that commit for it.
+**Found by** the last `.ci/run` on 66cc0358. CI then refused that commit for it.
 
 **Symptom.** `test_log_has_the_entries_of_a_released_node_with_a_late_clock` timed out in its set-up: in 9 of 96 runs under load, and 2 of 13 on an idle host. Its first repeats had all passed.
 

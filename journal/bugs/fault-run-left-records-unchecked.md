@@ -1,6 +1,6 @@
 # A long fault run left records unchecked, and its check took quadratic time
 
-**Found by** the lead developer's runs of 30 minutes. One reported 7,701 of 24,000 records as `harness`. Another had no verdict 9 minutes after its end, and printed a gap of "nan".
+**Found by** runs of 30 minutes. One reported 7,701 of 24,000 records as `harness`. Another had no verdict 9 minutes after its end, and printed a gap of "nan".
 
 | Symptom | Cause | Fix |
 |---|---|---|
